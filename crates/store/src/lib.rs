@@ -20,6 +20,7 @@ mod listing;
 mod loads;
 mod locator;
 mod merge;
+mod order;
 mod pages;
 pub mod renewal;
 mod rewriter;

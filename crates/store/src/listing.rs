@@ -23,6 +23,11 @@ impl<'a> Listing<'a> {
     /// Takes a key that is not before [`Self::from`]. Sources must come newest first, since the first word on a key
     /// counts. Returns false if no later key can be among the first.
     pub(super) fn offer(&mut self, key: &[u8], is_gone: bool) -> bool {
+        self.offer_with(key, || is_gone)
+    }
+
+    /// The same, where it takes time to find out whether the page is gone.
+    pub(super) fn offer_with(&mut self, key: &[u8], is_gone: impl FnOnce() -> bool) -> bool {
         let is_beyond = self.is_full() && self.keys.last_key_value().is_none_or(|(last, _)| key > &last[..]);
         if is_beyond || !key.starts_with(self.prefix) {
             return false;
@@ -31,7 +36,7 @@ impl<'a> Listing<'a> {
             if self.is_full() {
                 self.keys.pop_last();
             }
-            self.keys.insert(key.to_vec(), is_gone);
+            self.keys.insert(key.to_vec(), is_gone());
         }
         true
     }

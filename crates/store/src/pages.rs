@@ -9,9 +9,10 @@ use loom_units::ShardId;
 
 use super::listing::{Listing, successor};
 use super::loads::{Loads, NonBlockingReader};
+use super::order::Order;
 use super::segments::{Segments, chain_bytes};
-use super::tail::{Order, PageState, Source, Tail};
-use super::warm::{Key, Limits, WarmPage};
+use super::tail::{PageState, Source, Tail};
+use super::warm::{Key, Limits, Slice, WarmPage};
 use crate::side_job::{self, Pending, SideJobs};
 use crate::{Disk, DiskError, Reader};
 
@@ -19,6 +20,8 @@ use crate::{Disk, DiskError, Reader};
 const LISTING_TRIES: usize = 16;
 /// A page of more bytes would hold up its lane for milliseconds, and so is built by a side job.
 const LARGE_PAGE_BYTES: usize = 256 << 10;
+/// The runs of so many pages fit the cache.
+const GATHERED_AT_ONCE: usize = 256;
 
 /// A cheap handle on a shard's committed pages. Damage that a read finds makes the replica rebuild itself from the
 /// others.
@@ -197,7 +200,7 @@ impl Pages {
             bytes.extend_from_slice(key);
             lengths.push(key.len());
         }
-        layers.side_jobs.submit(&*layers.disk, layers.shard, move |reader, _| {
+        self.submit(false, move |reader, _| {
             let mut rest = &bytes[..];
             let mut keys: Vec<Key> = lengths.into_iter().filter_map(|it| rest.split_off(..it)).map(Key::from).collect();
             let add = |key: &[u8]| keys.extend((limits.is_wanted)(key).then(|| key.into()));
@@ -209,35 +212,27 @@ impl Pages {
         })
     }
 
-    /// Has a side job build these pages as they are now, until they come to `max_bytes`. It leaves out those that it can't read.
-    /// The term must not have written to any.
-    pub(super) fn build_aside(
-        &self,
-        keys: Vec<Key>,
-        max_bytes: usize,
-        gives_way: bool,
-    ) -> Pending<Vec<(Key, WarmPage)>> {
-        let layers = &*self.0.borrow();
-        for tail in [&*layers.frozen, &layers.tail] {
-            tail.prefetch_runs(keys.iter().map(|key| &**key));
-        }
-        let with_runs =
-            |key: Key| layers.runs_in_tails(&key).ok().map(|(runs, needs_segments)| (key, runs, needs_segments));
-        let wanted: Vec<_> = keys.into_iter().filter_map(with_runs).collect();
-        let mut segments = layers.segments.fork();
-        layers.side_jobs.submit_giving_way_if(gives_way, &*layers.disk, layers.shard, move |reader, _| {
-            let (mut built, mut bytes) = (Vec::with_capacity(wanted.len()), 0);
-            for (key, runs, needs_segments) in wanted {
-                let segments = if needs_segments { &mut segments } else { &mut Segments::default() };
-                if bytes <= max_bytes
-                    && let Ok(page) = segments.build_page(reader, &key, &runs)
-                {
-                    bytes += page.cells.bytes();
-                    built.push((key, page));
-                }
+    /// What a side job needs to build these pages as they are now. The term must not have written to any.
+    pub(super) fn gather(&self, keys: Vec<Key>) -> Slice {
+        let (layers, mut pages) = (&*self.0.borrow(), Vec::with_capacity(keys.len()));
+        for group in keys.chunks(GATHERED_AT_ONCE) {
+            for tail in [&*layers.frozen, &layers.tail].into_iter().filter(|tail| tail.pages() > 0) {
+                tail.prefetch_runs(group.iter().map(|key| &**key));
             }
-            built
-        })
+            let gather =
+                |key: &Key| layers.runs_in_tails(key).ok().map(|(runs, is_delta)| (key.clone(), runs, is_delta));
+            pages.extend(group.iter().filter_map(gather));
+        }
+        Slice { pages, segments: layers.segments.fork() }
+    }
+
+    pub(super) fn submit<T: Send + 'static>(
+        &self,
+        gives_way: bool,
+        work: impl FnOnce(&dyn Reader, &dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Pending<T> {
+        let layers = self.0.borrow();
+        layers.side_jobs.submit_giving_way_if(gives_way, &*layers.disk, layers.shard, work)
     }
 
     /// Sets the tail aside for a checkpoint. The previous one must have ended.

@@ -180,9 +180,8 @@ impl Standby {
         self.catch_up()?;
         let lent_bytes = self.tail.has_lent().then(|| self.entries.iter().map(|entry| entry.lent_bytes).sum());
         // A warm one has nothing to preload.
-        let is_wanted = if self.is_warm { |_: &[u8]| false } else { is_wanted };
-        let (warm_pages, loan) =
-            WarmPages::new(self.warm.map(|(set, _)| set).unwrap_or_default(), lent_bytes, is_wanted);
+        let preload = (!self.is_warm).then_some(is_wanted);
+        let (warm_pages, loan) = WarmPages::new(self.warm.map(|(set, _)| set).unwrap_or_default(), lent_bytes, preload);
         self.tail.set_loan(loan);
         Ok(Inheritance {
             tail: self.tail,

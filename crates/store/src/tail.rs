@@ -4,11 +4,8 @@ use std::ops::Range;
 
 use loom_pages::{Burst, Index, Item, Keeper, KeyHash, Malformed, Write, items, prefetch, same_key, writes};
 
-use super::listing::Listing;
 use super::warm::Loan;
 
-/// Keys are sorted for listing in groups of this many, one group at a time, since a lane does it.
-const SORTED_AT_ONCE: usize = 2048;
 /// What so many items of a batch will touch is fetched into the cache together.
 const FETCHED_AT_ONCE: usize = 64;
 const MAX_FETCHED_RUNS: usize = 16 << 10;
@@ -221,7 +218,11 @@ impl Tail {
 
     /// The keys of its pages, by place.
     pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.pages.iter().enumerate().map(|(place, page)| {
+        self.keys_from(0)
+    }
+
+    pub(super) fn keys_from(&self, first: usize) -> impl Iterator<Item = &[u8]> {
+        self.pages.iter().enumerate().skip(first).map(|(place, page)| {
             self.pages.get(place + FETCHED_AT_ONCE / 4).inspect(|coming| prefetch(coming.key.of(&self.batches)));
             page.key.of(&self.batches)
         })
@@ -336,7 +337,7 @@ impl Tail {
         Some(run.ends_with(Write::SETTLE.key()) && writes(run).last() == Some(Ok(Write::SETTLE)))
     }
 
-    fn was_just_erased(&self, place: Place) -> bool {
+    pub(super) fn was_just_erased(&self, place: Place) -> bool {
         self.state(place) == PageState::Replaced
             && self.runs_backwards(place).next().is_some_and(|run| writes(run).eq([Ok(Write::ERASE)]))
     }
@@ -345,32 +346,5 @@ impl Tail {
 impl Span {
     fn of(self, batches: &[Vec<u8>]) -> &[u8] {
         &batches[self.batch as usize][self.start as usize..][..self.bytes as usize]
-    }
-}
-
-/// The first places of a tail, in sorted groups. They are sorted only when someone lists them.
-#[derive(Default)]
-pub(super) struct Order(Vec<Place>);
-
-impl Order {
-    pub(super) fn list(&mut self, tail: &Tail, listing: &mut Listing<'_>) {
-        let sorted = self.0.len();
-        if tail.pages.len() - sorted >= SORTED_AT_ONCE {
-            self.0.extend(sorted as Place..(sorted + SORTED_AT_ONCE) as Place);
-            self.0[sorted..].sort_unstable_by_key(|&place| tail.key(place));
-        }
-        let from = listing.from();
-        for group in self.0.chunks(SORTED_AT_ONCE) {
-            for &place in &group[group.partition_point(|&place| tail.key(place) < from)..] {
-                if !listing.offer(tail.key(place), tail.was_just_erased(place)) {
-                    break;
-                }
-            }
-        }
-        for place in self.0.len() as Place..tail.pages.len() as Place {
-            if tail.key(place) >= from {
-                listing.offer(tail.key(place), tail.was_just_erased(place));
-            }
-        }
     }
 }

@@ -16,7 +16,7 @@ use loom_units::{HashSet, LogIndex, Moment, table_hash};
 use self::bulk::PendingRuns;
 pub(super) use self::offer::Loan;
 pub use self::offer::WarmPages;
-pub(super) use self::preload::Key;
+pub(super) use self::preload::{Key, Slice};
 use super::tail::Tail;
 
 /// A page that has not been written for this long is dropped.

@@ -50,7 +50,10 @@ fn expect_backups(total: &Summary, least: u64) {
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    let Summary { commits, moves, at_bound, .. } = play(0..1000, run_seed);
+    let total = play(0..1000, run_seed);
+    let of_storage = ["start with lent pages", "page preloaded", "former leader kept warm", "checkpoint of busy pages"];
+    expect(&total, &of_storage.map(|case| (case, 20)));
+    let Summary { commits, moves, at_bound, .. } = total;
     assert!(commits > 100_000 && moves > 10_000, "with {commits} commits and {moves} moves, the runs prove little");
     assert!(at_bound > 100, "only {at_bound} calls met the bound on retry records");
 }

@@ -254,8 +254,10 @@ fn a_leader_whose_lent_pages_no_longer_fit_the_disks_leaves_the_checkpoint_to_on
 
 #[test]
 fn a_cold_leader_builds_its_busy_pages_aside_once_its_engine_has_missed_one() {
-    let mut world = World::five();
-    world.write(400);
+    let mut world = patient_world();
+    world.write(100);
+    world.run(31_000);
+    world.write(3);
     world.kill(0);
     world.run_until("another serves", |world| world.leader().is_some());
     let leader = world.leader().unwrap();

@@ -91,7 +91,7 @@ impl Drop for Loan {
 /// The engine's claim. It takes long to drop.
 struct Offer {
     pages: Arc<Inherited>,
-    preload: Preload,
+    preload: Option<Preload>,
 }
 
 impl Offer {
@@ -105,7 +105,7 @@ impl Offer {
             let unclaimed = self.pages.take_if_unclaimed(&mut slot);
             if let State::Built(lent) = &slot.state { Some(lent.clone()) } else { unclaimed }
         });
-        inherited.or_else(|| self.preload.take(key))
+        inherited.or_else(|| self.preload.as_mut()?.take(key))
     }
 
     fn withdraw(&mut self, key: &[u8]) {
@@ -113,7 +113,7 @@ impl Offer {
             slot.is_withdrawn = true;
             self.pages.take_if_unclaimed(&mut slot);
         }
-        self.preload.withdraw(key);
+        self.preload.iter_mut().for_each(|preload| _ = preload.withdraw(key));
     }
 }
 
@@ -135,18 +135,27 @@ struct Shelf {
 }
 
 impl WarmPages {
-    /// Offers a set that has caught up. Also returns the loan of about `lent_bytes` of its pages, if there are any.
-    pub(crate) fn new(set: WarmSet, lent_bytes: Option<usize>, is_wanted: fn(&[u8]) -> bool) -> (Self, Option<Loan>) {
+    /// Offers a set that has caught up. Also returns the loan of about `lent_bytes` of its pages, if there are any. The pages that
+    /// `preload` picks may be built later.
+    pub(crate) fn new(
+        set: WarmSet,
+        lent_bytes: Option<usize>,
+        preload: Option<fn(&[u8]) -> bool>,
+    ) -> (Self, Option<Loan>) {
         let (bytes, lent_bytes) = (Arc::new(AtomicUsize::new(set.bytes)), lent_bytes.map(|lent| lent.min(set.bytes)));
         let pages = Arc::new(Inherited { set, bytes: bytes.clone() });
         let loan = lent_bytes.map(|bytes| Loan { pages: pages.clone(), bytes });
-        let offer = Some(Offer { pages, preload: Preload::new(is_wanted) });
+        let offer = Some(Offer { pages, preload: preload.map(Preload::new) });
         (Self(Rc::new(RefCell::new(Shelf { offer, inherited_bytes: bytes, taken: 0 }))), loan)
     }
 
     /// Whether [`Self::take`] would give this page.
     pub fn has(&self, key: &[u8]) -> bool {
-        self.0.borrow().offer.as_ref().is_some_and(|offer| offer.has(key) || offer.preload.has(key))
+        self.0
+            .borrow()
+            .offer
+            .as_ref()
+            .is_some_and(|offer| offer.has(key) || offer.preload.as_ref().is_some_and(|it| it.has(key)))
     }
 
     /// Gives a page away. It is just what the replica's served pages would build. Without one, the caller is taken to build it.
@@ -159,7 +168,8 @@ impl WarmPages {
     #[inline]
     pub fn bytes(&self) -> usize {
         let shelf = self.0.borrow();
-        shelf.inherited_bytes.load(Ordering::Relaxed) + shelf.offer.as_ref().map_or(0, |offer| offer.preload.bytes())
+        shelf.inherited_bytes.load(Ordering::Relaxed)
+            + shelf.offer.as_ref().and_then(|offer| offer.preload.as_ref()).map_or(0, Preload::bytes)
     }
 
     /// Whether it has not been [cleared](Self::clear).
@@ -177,7 +187,7 @@ impl WarmPages {
     /// they have added, and whether to call again at once.
     pub fn preload(&self, served: &Pages, limits: Limits) -> (usize, bool) {
         let shelf = &mut *self.0.borrow_mut();
-        let Some(Offer { pages, preload }) = &mut shelf.offer else { return (0, false) };
+        let Some(Offer { pages, preload: Some(preload) }) = &mut shelf.offer else { return (0, false) };
         let max_bytes = limits.max_bytes.saturating_sub(shelf.inherited_bytes.load(Ordering::Relaxed));
         let is_inherited =
             |key: &[u8]| pages.slot(key).is_some_and(|mut slot| slot.is_withdrawn || slot.cells().is_some());
