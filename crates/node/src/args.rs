@@ -157,7 +157,7 @@ pub struct NodeArgs {
     /// How much memory resident contexts may take, in MiB [default: what the other bounds leave of --memory-mib]
     #[arg(long, env = "LOOM_RESIDENT_MIB", value_name = "MIB")]
     pub resident_mib: Option<usize>,
-    /// How much a shard may write between two checkpoints, in MiB. Less costs more CPU, and more a slower failover [default: 64]
+    /// How much a shard may write between two checkpoints, in MiB. Less costs more CPU, and more a slower failover [default: 256]
     #[arg(long, env = "LOOM_PENDING_MIB", value_name = "MIB")]
     pub pending_mib: Option<NonZeroUsize>,
     /// How long an event's id is remembered, in seconds [default: 600]

@@ -5,6 +5,7 @@
 //! lane's time. The share follows how idle the lane is, and never ends.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::time::Duration;
 
 use loom_units::Moment;
@@ -15,7 +16,7 @@ const USUAL_SHARE: f32 = 0.2;
 const LEAST_SHARE: f32 = 1.0 / 32.0;
 /// So much of a lane's idle time is left to the threads that write its log and its pages, and to bursts of calls.
 const MARGIN: f32 = 0.15;
-/// No rest after a side job is longer. A backup's reader would take its replica for dead.
+/// No rest is longer, beyond what a pace demands. Its reasons would have passed, and its work be taken for dead.
 const MAX_REST: Duration = Duration::from_secs(1);
 
 /// How much time a lane has to spare, and who is using it.
@@ -49,19 +50,20 @@ impl Slack {
 
     /// A side job has just used so much of a core. Returns when the next step of its work may begin.
     pub(crate) fn rest_after(&self, now: Moment, cpu: Duration) -> Moment {
-        self.rest(now, |parts| cpu.mul_f32(parts / self.share() - 1.0).min(MAX_REST))
+        self.rest(now, now..now + MAX_REST, |parts| cpu.mul_f32(parts / self.share() - 1.0))
     }
 
     /// The same for a step that has handled so many bytes. No idle time takes it beyond its pace, which spares disks and links too.
-    pub(crate) fn rest_after_bytes(&self, now: Moment, bytes: u64, bytes_per_second: usize) -> Moment {
-        let slowdown = (USUAL_SHARE / self.share()).max(1.0);
-        self.rest(now, |parts| time_for(bytes, bytes_per_second).mul_f32(parts * slowdown))
+    /// The same work's last rest lasts until `after`, if this step has not waited for that.
+    pub(crate) fn rest_after_bytes(&self, now: Moment, after: Moment, bytes: u64, bytes_per_second: usize) -> Moment {
+        let (time, slowdown) = (time_for(bytes, bytes_per_second), (USUAL_SHARE / self.share()).max(1.0));
+        self.rest(now, after..now + time + MAX_REST, |parts| time.mul_f32(parts * slowdown))
     }
 
-    fn rest(&self, now: Moment, length: impl FnOnce(f32) -> Duration) -> Moment {
+    fn rest(&self, now: Moment, within: Range<Moment>, length: impl FnOnce(f32) -> Duration) -> Moment {
         let mut rests = self.rests.borrow_mut();
-        rests.retain(|&end| now < end);
-        let end = now + length((rests.len() + 1) as f32);
+        rests.retain(|&end| now < end && end != within.start);
+        let end = within.end.min(now.max(within.start) + length((rests.len() + 1) as f32));
         rests.push(end);
         end
     }
@@ -79,7 +81,10 @@ mod tests {
     fn shares<const N: usize>(idle_share: f32, steps_ms: [u64; N]) -> [f32; N] {
         let (slack, mut due, mut spent) = (Slack::default(), [Moment(0); N], [0.0; N]);
         slack.set_idle_share(idle_share);
-        while let Some(job) = (0..N).min_by_key(|&job| due[job]).filter(|&job| due[job].0 < 60_000_000_000) {
+        while let Some(job) = (0..N)
+            .min_by_key(|&job| due[job] + Duration::from_millis(steps_ms[job]))
+            .filter(|&job| due[job].0 < 60_000_000_000)
+        {
             let step = Duration::from_millis(steps_ms[job]);
             due[job] = slack.rest_after(due[job] + step, step);
             spent[job] += step.as_secs_f32() / 60.0;
@@ -103,11 +108,27 @@ mod tests {
     }
 
     #[test]
+    fn steps_that_come_in_a_burst_are_one_job() {
+        let slack = Slack::default();
+        let rest = |after, bytes| slack.rest_after_bytes(Moment(0), after, bytes, 1000);
+        let end = [1; 99].into_iter().chain([901]).fold(Moment(0), rest);
+        assert!(((end - Moment(0)).as_secs_f32() - 1.0).abs() < 0.01);
+    }
+
+    #[test]
+    fn a_rest_that_begins_on_a_full_and_crowded_lane_soon_ends() {
+        let slack = Slack::default();
+        slack.set_idle_share(0.0);
+        let ends = (1..=10).map(|job| slack.rest_after_bytes(Moment(job), Moment(0), 300, 1000));
+        assert!(ends.max().unwrap() < Moment(0) + Duration::from_millis(1400));
+    }
+
+    #[test]
     fn a_pace_slows_down_on_a_full_lane_but_never_speeds_up() {
         let rest_ms = |idle_share| {
             let slack = Slack::default();
             slack.set_idle_share(idle_share);
-            ((slack.rest_after_bytes(Moment(0), 100, 1000) - Moment(0)).as_secs_f32() * 1000.0).round()
+            ((slack.rest_after_bytes(Moment(0), Moment(0), 100, 1000) - Moment(0)).as_secs_f32() * 1000.0).round()
         };
         assert_eq!([1.0, 0.4, 0.25, 0.0].map(rest_ms), [100.0, 100.0, 200.0, 640.0]);
     }

@@ -16,6 +16,10 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::segment_file::SegmentFile;
 use crate::{DiskError, Reader, SegmentId};
 
+/// Reading one image unpacks about this much.
+pub(super) const BLOCK_BYTES: usize = 4 << 10;
+/// Images that are read in bulk, if at all, have blocks of so many times that, which compress at twice the speed.
+pub(super) const BULK_BLOCKS: usize = 4;
 const HEAD_BYTES: usize = 12;
 const IS_ZSTANDARD: u32 = 1 << 31;
 /// For [`Codec::Zstandard`], and for the quick one.

@@ -9,16 +9,12 @@ use loom_pages::{Write, writes};
 use loom_units::Term;
 use sbbf_rs_safe::Filter;
 
-use super::block::{self, Codec};
+use super::block::{self, BLOCK_BYTES, BULK_BLOCKS, Codec};
 use super::directory::{Directory, Encoding, Item, Kind, MAX_ITEMS};
 use super::segment::{Index, Piece, filter_hash};
 use crate::segment_file::SegmentFile;
 use crate::{SegmentId, SegmentPart};
 
-/// Reading one image unpacks about this much.
-pub(super) const BLOCK_BYTES: usize = 4 << 10;
-/// Images that are read in bulk, if at all, have blocks of so many times that, which compress at twice the speed.
-pub(super) const BULK_BLOCKS: usize = 4;
 /// About one key in a thousand then passes a filter that it is not in.
 const FILTER_BITS_PER_KEY: usize = 16;
 

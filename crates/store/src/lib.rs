@@ -37,6 +37,7 @@ mod tail;
 mod tests;
 mod thinning;
 mod warm;
+mod warm_page;
 
 pub use batch_filter::{BatchFilter, PUBLIC_PAGE};
 pub use block::read_checked;
@@ -54,4 +55,5 @@ pub use segments::Segments;
 pub use standby::{Inheritance, Standby};
 pub use stopped::{FrozenPages, StoppedPages};
 pub use tail::{Place, Tail};
-pub use warm::{Limits, WarmPage, WarmPages};
+pub use warm::{Limits, WarmPages};
+pub use warm_page::WarmPage;

@@ -8,7 +8,7 @@ use loom_units::{LogIndex, ShardId};
 
 use super::segments::Segments;
 use super::tail::{Tail, Version};
-use super::warm::WarmPage;
+use super::warm_page::WarmPage;
 use crate::side_job::{Pending, SideJobs};
 use crate::{Disk, DiskError, LogEntry, Reader, SegmentId};
 

@@ -12,7 +12,7 @@ use super::loads::{Loads, NonBlockingReader};
 use super::order::Order;
 use super::segments::{Segments, chain_bytes};
 use super::tail::{PageState, Source, Tail};
-use super::warm::{Key, Limits, Slice, WarmPage};
+use super::warm_page::WarmPage;
 use crate::side_job::{self, Pending, SideJobs};
 use crate::{Disk, DiskError, Reader};
 
@@ -30,6 +30,14 @@ pub struct Pages(Rc<RefCell<Layers>>);
 
 /// Where readers leave word of damage, or of a read that the device has failed, for their replica's next poll.
 pub type DamageReport = Rc<RefCell<Option<DiskError>>>;
+
+pub(crate) type Key = Box<[u8]>;
+
+/// Some pages to build: each one's key, its runs in the tails, and whether those build on what the segments hold.
+pub(crate) struct Slice {
+    pub(crate) pages: Vec<(Key, Vec<u8>, bool)>,
+    pub(crate) segments: Segments,
+}
 
 struct Layers {
     disk: Rc<dyn Disk>,
@@ -192,19 +200,19 @@ impl Pages {
         self.0.borrow().tail.lent_bytes()
     }
 
-    /// Has a side job list the wanted pages of the tails and of the newest segments, in order.
-    pub(super) fn list_recent(&self, limits: Limits) -> Pending<Vec<Key>> {
+    /// Has a side job list the wanted pages of the tails and of the newest segments up to this weight, in order.
+    pub(super) fn list_recent(&self, is_wanted: fn(&[u8]) -> bool, weight: u64) -> Pending<Vec<Key>> {
         let layers = &*self.0.borrow();
         let (mut bytes, mut lengths, mut segments) = (Vec::new(), Vec::new(), layers.segments.fork());
-        for key in layers.frozen.keys().chain(layers.tail.keys()).filter(|key| (limits.is_wanted)(key)) {
+        for key in layers.frozen.keys().chain(layers.tail.keys()).filter(|key| is_wanted(key)) {
             bytes.extend_from_slice(key);
             lengths.push(key.len());
         }
         self.submit(false, move |reader, _| {
             let mut rest = &bytes[..];
             let mut keys: Vec<Key> = lengths.into_iter().filter_map(|it| rest.split_off(..it)).map(Key::from).collect();
-            let add = |key: &[u8]| keys.extend((limits.is_wanted)(key).then(|| key.into()));
-            segments.visit_recent_keys(reader, limits.recent_weight, add);
+            let add = |key: &[u8]| keys.extend(is_wanted(key).then(|| key.into()));
+            segments.visit_recent_keys(reader, weight, add);
             // Each segment's are sorted already.
             keys.sort();
             keys.dedup();

@@ -16,8 +16,7 @@ use loom_units::{HashMap, ShardId, stable_digest};
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 
-use super::block;
-use super::builder::{BLOCK_BYTES, BULK_BLOCKS};
+use super::block::{self, BLOCK_BYTES, BULK_BLOCKS};
 use super::directory::{Directory, Encoding, Item, Kind};
 use super::locator::Locator;
 use crate::segment_file::SegmentFile;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::listing::Listing;
 use super::merge::Met;
 use super::segment::{Cursor, Found, Segment, filter_hash};
-use super::warm::WarmPage;
+use super::warm_page::WarmPage;
 use crate::{DiskError, Reader, SegmentId};
 
 /// A search asks the filters newest first. So many of their waits for memory overlap.

@@ -8,7 +8,8 @@ use loom_units::{LogIndex, Moment};
 
 use super::segments::Segments;
 use super::tail::{Source, Tail};
-use super::warm::{Limits, WarmPage, WarmPages, WarmSet};
+use super::warm::{Limits, WarmPages, WarmSet};
+use super::warm_page::WarmPage;
 use crate::Reader;
 
 /// A turn builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.

@@ -4,8 +4,6 @@ use std::ops::Range;
 
 use loom_pages::{Burst, Index, Item, Keeper, KeyHash, Malformed, Write, items, prefetch, same_key, writes};
 
-use super::warm::Loan;
-
 /// What so many items of a batch will touch is fetched into the cache together.
 const FETCHED_AT_ONCE: usize = 64;
 const MAX_FETCHED_RUNS: usize = 16 << 10;
@@ -25,7 +23,17 @@ pub struct Tail {
     numbered: Vec<Place>,
     has_lent: bool,
     /// From when its standby serves.
-    loan: Option<Loan>,
+    loan: Option<Box<dyn Loan>>,
+}
+
+/// A tail's claim on the pages that it has lent. They are as they were when the term began. It takes long to drop.
+pub(super) trait Loan: Send + Sync {
+    /// About how large they are.
+    fn bytes(&self) -> usize;
+    /// Appends a run that replaces a page by the lent one.
+    fn append_page(&self, key: &[u8], run: &mut Vec<u8>);
+    /// The tail no longer needs this page.
+    fn release(&mut self, key: &[u8]);
 }
 
 /// Where a batch comes from, which decides what becomes of the pages that it says its writer keeps.
@@ -201,14 +209,14 @@ impl Tail {
         self.has_lent
     }
 
-    pub(super) fn set_loan(&mut self, loan: Option<Loan>) {
+    pub(super) fn set_loan(&mut self, loan: Option<Box<dyn Loan>>) {
         self.loan = loan;
     }
 
     /// About how large the pages are that it has lent, each of which a checkpoint must image whole.
     #[inline]
     pub fn lent_bytes(&self) -> usize {
-        self.loan.as_ref().map_or(0, Loan::bytes)
+        self.loan.as_ref().map_or(0, |loan| loan.bytes())
     }
 
     /// The place of each page of the present numbering.

@@ -14,10 +14,9 @@ use loom_pages::{Cells, Index, Item, Keeper, KeyHash, Malformed, items, items_an
 use loom_units::{HashSet, LogIndex, Moment, table_hash};
 
 use self::bulk::PendingRuns;
-pub(super) use self::offer::Loan;
 pub use self::offer::WarmPages;
-pub(super) use self::preload::{Key, Slice};
 use super::tail::Tail;
+use super::warm_page::WarmPage;
 
 /// A page that has not been written for this long is dropped.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
@@ -25,17 +24,6 @@ const IDLE_LIMIT: Duration = Duration::from_secs(300);
 const LENT: u32 = 1 << 31;
 /// In place of a page that is not tracked.
 const UNTRACKED: u32 = LENT - 1;
-
-/// A committed page, built ahead of its first use.
-#[derive(Clone)]
-pub struct WarmPage {
-    /// Its cells.
-    pub cells: Cells,
-    /// About how large its images in the segments are.
-    pub image_bytes: usize,
-    /// About how many of those are deltas.
-    pub deltas: usize,
-}
 
 /// Which pages may be built ahead of their use, and in what steps.
 #[derive(Clone, Copy)]

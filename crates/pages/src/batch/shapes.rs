@@ -36,7 +36,7 @@ struct Block([u8; BLOCK_BYTES]);
 
 /// The last item of each shape in the present numbering. It must be given all of that numbering's batches in order, each to one of
 /// its methods. After an error it is of no use until the next numbering.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Shapes {
     /// Empty until the first batch.
     memories: Vec<Vec<Block>>,

@@ -24,6 +24,8 @@ pub(super) struct Following {
     /// The generation id of the candidate that has this replica's recovery vote, if it was cast in this generation.
     pub(super) recovery_vote_for: Option<GenerationId>,
     pub(super) canvass: Option<Canvass>,
+    /// When the lane's slack allows more repair.
+    pub(super) rests_until: Moment,
     acknowledged: LogIndex,
     acknowledged_members: LogIndex,
     acknowledged_at: Moment,
@@ -43,6 +45,7 @@ impl Following {
             owes_ack: false,
             recovery_vote_for: None,
             canvass: None,
+            rests_until: Moment(0),
             acknowledged: LogIndex::NONE,
             acknowledged_members: LogIndex::NONE,
             acknowledged_at: Moment(0),

@@ -262,9 +262,10 @@ fn a_cold_leader_builds_its_busy_pages_aside_once_its_engine_has_missed_one() {
     world.run_until("another serves", |world| world.leader().is_some());
     let leader = world.leader().unwrap();
     let pages = world.replica(leader).warm_pages();
-    assert!(pages.take(&[b'm', 0]).is_none());
+    // The world has asked for the even ones.
+    assert!(pages.take(&[b'm', 1]).is_none());
     world.run(200);
-    assert!(!pages.has(&[b'm', 0]) && (1..16).all(|number| pages.has(&[b'm', number])));
+    assert!(!pages.has(&[b'm', 1]) && (3..16).step_by(2).all(|number| pages.has(&[b'm', number])));
     world.write(5);
     world.check_pages(leader);
 }

@@ -12,6 +12,7 @@ use loom_units::LogIndex;
 use super::preload::Preload;
 use super::{Limits, Slot, State, WarmPage, WarmSet};
 use crate::Pages;
+use crate::tail::Loan;
 
 struct Inherited {
     set: WarmSet,
@@ -54,27 +55,24 @@ impl Drop for Inherited {
     }
 }
 
-/// A tail's claim on the pages that it has lent. They are as they were when the term began. It takes long to drop.
-pub(crate) struct Loan {
+/// The tail's claim.
+struct Lent {
     pages: Arc<Inherited>,
     bytes: usize,
 }
 
-impl Loan {
-    /// About how large its pages are.
-    pub(crate) fn bytes(&self) -> usize {
+impl Loan for Lent {
+    fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Appends a run that replaces a page by the lent one.
-    pub(crate) fn append_page(&self, key: &[u8], run: &mut Vec<u8>) {
+    fn append_page(&self, key: &[u8], run: &mut Vec<u8>) {
         let mut slot = self.pages.slot(key).filter(|slot| self.pages.is_lent(slot));
         Write::ERASE.encode(run);
         slot.as_mut().and_then(|slot| slot.cells()).expect("a page that is lent stays built").encode(&[], run);
     }
 
-    /// The tail no longer needs this page.
-    pub(crate) fn release(&mut self, key: &[u8]) {
+    fn release(&mut self, key: &[u8]) {
         let Some(mut slot) = self.pages.slot(key) else { return };
         slot.lent_in = LogIndex::NONE;
         self.bytes = self.bytes.saturating_sub(slot.cells().map_or(0, |cells| cells.bytes()));
@@ -82,7 +80,7 @@ impl Loan {
     }
 }
 
-impl Drop for Loan {
+impl Drop for Lent {
     fn drop(&mut self) {
         self.pages.end_claims(|slot| slot.lent_in = LogIndex::NONE);
     }
@@ -141,10 +139,10 @@ impl WarmPages {
         set: WarmSet,
         lent_bytes: Option<usize>,
         preload: Option<fn(&[u8]) -> bool>,
-    ) -> (Self, Option<Loan>) {
+    ) -> (Self, Option<Box<dyn Loan>>) {
         let (bytes, lent_bytes) = (Arc::new(AtomicUsize::new(set.bytes)), lent_bytes.map(|lent| lent.min(set.bytes)));
         let pages = Arc::new(Inherited { set, bytes: bytes.clone() });
-        let loan = lent_bytes.map(|bytes| Loan { pages: pages.clone(), bytes });
+        let loan = lent_bytes.map(|bytes| Box::new(Lent { pages: pages.clone(), bytes }) as Box<dyn Loan>);
         let offer = Some(Offer { pages, preload: preload.map(Preload::new) });
         (Self(Rc::new(RefCell::new(Shelf { offer, inherited_bytes: bytes, taken: 0 }))), loan)
     }

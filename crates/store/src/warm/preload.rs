@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use loom_units::{HashMap, HashSet, table_hash};
 
 use super::{Limits, WarmPage};
+use crate::pages::{Key, Slice};
 use crate::segments::Segments;
 use crate::side_job::Pending;
 use crate::{Pages, Reader};
@@ -19,14 +20,6 @@ const PAGES_PER_MISS: usize = 256;
 const BUILDERS: usize = 4;
 /// The lane gathers a slice's runs in one go. It has so many times [`Limits::many_pages`].
 const SLICE_LENGTH: usize = 4;
-
-pub(crate) type Key = Box<[u8]>;
-
-/// Some pages to build: each one's key, its runs in the tails, and whether those build on what the segments hold.
-pub(crate) struct Slice {
-    pub(crate) pages: Vec<(Key, Vec<u8>, bool)>,
-    pub(crate) segments: Segments,
-}
 
 /// What the lane and the builders pass to each other. A busy lane has long turns, so a builder must not need one for each slice.
 #[derive(Default)]
@@ -94,7 +87,7 @@ impl Preload {
     ) -> (usize, bool) {
         let keys = match &mut self.plan {
             Plan::Unneeded if self.misses >= limits.many_pages => {
-                self.plan = Plan::Listing(Some(served.list_recent(Limits { is_wanted: self.is_wanted, ..limits })));
+                self.plan = Plan::Listing(Some(served.list_recent(self.is_wanted, limits.recent_weight)));
                 return (0, false);
             }
             Plan::Unneeded => return (0, false),

@@ -78,7 +78,10 @@ impl Cluster {
             logged_bytes: self.nodes.iter().map(|node| node.disk.logged_bytes()).sum::<u64>() / NODES as u64,
             sent_bytes: self.sent_bytes,
             checkpoints: lanes().flat_map(|lane| lane.gauges().checkpoints).map(|(_, count)| count).sum(),
-            heirs: lanes().flat_map(Lane::replicas).filter(|replica| replica.stands_by()).count(),
+            heirs: lanes()
+                .flat_map(Lane::replicas)
+                .filter(|replica| replica.serving_term().is_none() && replica.warm_bytes() > 0)
+                .count(),
         }
     }
 

@@ -29,7 +29,9 @@ fn main() {
 
     // A page gets as many events between two checkpoints as at full size.
     let mut tuning = Tuning::default();
-    tuning.replicas.checkpoint_log_bytes = tuning.replicas.checkpoint_log_bytes * count as usize / FULL_PLAYERS;
+    for bytes in [&mut tuning.replicas.checkpoint_log_bytes, &mut tuning.replicas.segment_bytes] {
+        *bytes = *bytes * count as usize / FULL_PLAYERS;
+    }
     let mut players = Players::spawn(Cluster::found(&tuning), count as u32);
     // Shards name their heirs only after some busy seconds.
     players.play(rate / 8, rate);

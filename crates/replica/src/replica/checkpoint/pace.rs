@@ -75,10 +75,10 @@ mod tests {
     }
 
     #[test]
-    fn without_slack_it_ends_well_within_its_period_and_never_takes_twice_its_mean() {
+    fn without_slack_it_ends_well_within_its_period_and_at_about_twice_its_mean_pace() {
         let paid = payments(200_000, 200_000);
         assert!((65..70).contains(&paid.len()) && paid[0] < 100);
-        assert!(paid.iter().all(|&bytes| bytes <= 2 * 200_000 / 65));
+        assert!(paid.iter().all(|&bytes| bytes <= 2 * 200_000 / 60));
     }
 
     #[test]
