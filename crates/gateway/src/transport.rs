@@ -19,6 +19,10 @@ pub trait Transport {
     }
     /// Sends a message to a client.
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
+    /// Sends several. A driver can do its accounting once for all of them.
+    fn send_run<'a>(&mut self, connection: ConnectionId, messages: impl Iterator<Item = &'a NodeMessage>) {
+        messages.for_each(|message| self.send_client(connection, message));
+    }
     /// Tells of calls whose replies are about to be sent, for a driver that counts latencies and memory.
     fn note_answered(&mut self, _connection: ConnectionId, _answered: Answered) {}
     /// Tells that a connection is being given this many outputs from before it subscribed, for a driver that limits clients' rates.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use loom_engine::{FromGateway, Incoming, Request};
 use loom_gateway::network::packet::Peer;
-use loom_gateway::timing::{Activity, Receipt};
+use loom_gateway::timing::{Activity, PacketDelay, Receipt};
 use loom_protocol::{Call, CallError, Caller};
 use loom_units::{Now, ShardId};
 
@@ -55,6 +55,16 @@ impl Lane {
         if self.gateway.has_arrivals() {
             let (gateway, mut uplink) = self.gateway_and_uplink(self.last_call.moment);
             gateway.admit_arrivals(&mut uplink);
+        }
+    }
+
+    /// Gives each of this lane's engines what its gateway has for it.
+    pub(crate) fn deliver_own_requests(&mut self, now: Now) {
+        let (me, receipt) = (self.outbox.me(), self.timing.receipt(self.host.node, PacketDelay::default()));
+        while let Some(shard) = self.outbox.own_requests.take_run(&mut self.run.requests) {
+            self.timing.ledger.switch_to(Activity::Events);
+            self.run.shard = Some(shard);
+            self.deliver_requests(now, me, receipt);
         }
     }
 

@@ -51,9 +51,10 @@ struct Hop<'a> {
 
 /// The routes that contain `path`, the longest first. None is longer than `longest`, and to hash all the owners of a path
 /// would take time that grows with the square of its length.
+#[inline]
 fn hops<'a>(routes: &HashMap<Path, (ShardId, u64)>, longest: usize, path: &'a Path) -> impl Iterator<Item = Hop<'a>> {
-    let prefixes = path.lineage().filter(move |prefix| prefix.len() <= longest);
-    prefixes.filter_map(|prefix| routes.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }))
+    path.lineage_within(longest)
+        .filter_map(|prefix| routes.get(prefix).map(|&(shard, epoch)| Hop { prefix, shard, epoch }))
 }
 
 fn newest_epoch(map: &[Route]) -> u64 {

@@ -70,21 +70,45 @@ impl Index {
         self.entries.iter().filter(|&&entry| entry != 0).map(|&entry| entry as u32 as usize - 1)
     }
 
+    /// The place with this hash that `is_sought`.
+    #[inline(always)]
+    pub fn find(&self, hash: KeyHash, mut is_sought: impl FnMut(usize) -> bool) -> Option<usize> {
+        let mut at = self.start(hash.0);
+        loop {
+            let entry = *self.entries.get(at)?;
+            let place = (entry as u32).checked_sub(1)? as usize;
+            if (entry >> 32) as u32 == hash.0 && is_sought(place) {
+                return Some(place);
+            }
+            at = self.start((at as u32).wrapping_add(1));
+        }
+    }
+
     /// Adds a page that is not there.
+    #[inline]
     pub fn insert(&mut self, hash: KeyHash, place: usize) {
         self.len += 1;
         if 2 * self.len > self.entries.len() {
-            let larger = vec![0; (2 * self.entries.len()).max(16)];
-            let old = std::mem::replace(&mut self.entries, larger);
-            old.into_iter().filter(|&entry| entry != 0).for_each(|entry| self.put(entry));
+            self.grow();
         }
         self.put(entry(hash, place));
     }
 
+    #[cold]
+    fn grow(&mut self) {
+        let larger = vec![0; (2 * self.entries.len()).max(16)];
+        let old = std::mem::replace(&mut self.entries, larger);
+        old.into_iter().filter(|&entry| entry != 0).for_each(|entry| self.put(entry));
+    }
+
     /// Removes a page that is there.
+    #[inline]
     pub fn remove(&mut self, hash: KeyHash, place: usize) {
-        let found = self.probe(hash.0).take(self.entries.len()).find(|&at| self.entries[at] == entry(hash, place));
-        let (mut hole, mask) = (found.expect("the page is in the index"), self.entries.len() - 1);
+        let (mut hole, mask, sought) = (self.start(hash.0), self.entries.len() - 1, entry(hash, place));
+        while self.entries[hole] != sought {
+            assert_ne!(self.entries[hole], 0, "the page is in the index");
+            hole = (hole + 1) & mask;
+        }
         let mut at = (hole + 1) & mask;
         // Later entries move up into the hole, unless that would put them before the start of their own probe.
         while self.entries[at] != 0 {
@@ -97,9 +121,14 @@ impl Index {
         (self.entries[hole], self.len) = (0, self.len - 1);
     }
 
+    /// The table is at most half full, so there is a free entry.
+    #[inline]
     fn put(&mut self, entry: u64) {
-        let free = self.probe((entry >> 32) as u32).find(|&at| self.entries[at] == 0);
-        self.entries[free.expect("the table is at most half full")] = entry;
+        let mut at = self.start((entry >> 32) as u32);
+        while self.entries[at] != 0 {
+            at = self.start((at as u32).wrapping_add(1));
+        }
+        self.entries[at] = entry;
     }
 
     #[inline]
@@ -114,6 +143,7 @@ impl Index {
     }
 }
 
+#[inline]
 fn entry(hash: KeyHash, place: usize) -> u64 {
     u64::from(hash.0) << 32 | u64::from(u32::try_from(place + 1).expect("fewer than four billion pages"))
 }

@@ -47,17 +47,22 @@ impl<T> Slots<T> {
     }
 
     /// Returns the value's slot.
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, value: T) -> usize {
         if let Some(&[later, ..]) = self.vacant.last_chunk::<LOOKAHEAD>() {
             self.prefetch(later);
         }
-        let Some(slot) = self.vacant.pop() else {
-            self.values.push(Some(value));
-            return self.values.len() - 1;
-        };
-        self.values[slot] = Some(value);
+        let slot = self.vacant.pop().unwrap_or_else(|| self.add_slot());
+        let place = &mut self.values[slot];
+        assert!(place.is_none(), "only a vacant slot is filled");
+        *place = Some(value);
         slot
+    }
+
+    #[cold]
+    fn add_slot(&mut self) -> usize {
+        self.values.push(None);
+        self.values.len() - 1
     }
 
     /// Takes out a value that is there.

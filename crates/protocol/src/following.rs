@@ -5,6 +5,7 @@
 
 use std::num::NonZeroU64;
 
+use crate::words::find_last;
 use crate::{Path, Rejection};
 
 const KIND: &str = "loom.context";
@@ -31,6 +32,12 @@ pub fn next_target(rejection: &Rejection) -> Option<Path> {
 /// The path and the id in such a target.
 #[inline]
 pub fn split(target: &Path) -> Option<(Path, NonZeroU64)> {
+    let text = target.as_str().as_bytes();
+    text[..find_last(text, b':')?].ends_with(KIND.as_bytes()).then(|| split_slowly(target))?
+}
+
+#[cold]
+fn split_slowly(target: &Path) -> Option<(Path, NonZeroU64)> {
     let (_, id) = target.last().filter(|(kind, _)| *kind == KIND)?;
     target.parent().zip(id.parse().ok())
 }

@@ -64,6 +64,7 @@ impl Encoding {
     }
 
     /// Adds a node's message to the open frame.
+    #[inline]
     pub fn append_node_message(self, message: &NodeMessage, out: &mut Vec<u8>) {
         match self {
             Self::Json => {

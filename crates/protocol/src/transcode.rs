@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::json::{Tree, write_integer, write_string};
 use crate::json_forms::{KEY_DEPTH, RAW_JSON, name_of_float, resembles_none};
-use crate::message_pack::{SOME, Token, Tokens};
+use crate::message_pack::{SOME, Token, Tokens, as_text};
 
 /// A key that is not a string is written as JSON and then quoted. Keys within keys would double it at each level. So it
 /// may have so many bytes, or else so many for each byte of its MessagePack. No key within [`KEY_DEPTH`] needs more.
@@ -38,7 +38,37 @@ pub(crate) fn write_as_json(input: &[u8], out: &mut Vec<u8>) -> Option<()> {
         if open.is_empty() {
             return (input.bytes_left() == 0).then_some(());
         }
+        open.last_mut().into_iter().for_each(|container| write_simple_items(&mut input, container, out));
     }
+}
+
+/// Goes on through a container for as long as it has short, plain strings and small numbers, which most results are made of. It leaves
+/// the last item.
+#[inline]
+fn write_simple_items(input: &mut Tokens<'_>, container: &mut Container, out: &mut Vec<u8>) {
+    let is_plain = |text: &&[u8]| text.iter().all(|byte| matches!(byte, b' '..=0x7f) && !b"\"\\".contains(byte));
+    let (mut items_left, mut rest) = (container.items_left, *input);
+    while items_left > 1 {
+        let is_key = container.is_map && items_left % 2 == 0;
+        if !is_key && let Some(number) = rest.small_unsigned() {
+            match number {
+                0..10 => out.extend_from_slice(&[b'0' + number as u8, b',']),
+                10..100 => out.extend_from_slice(&[b'0' + number as u8 / 10, b'0' + number as u8 % 10, b',']),
+                _ => {
+                    write_integer(number, out);
+                    out.push(b',');
+                }
+            }
+        } else if let Some(text) = rest.short_text().filter(is_plain) {
+            out.push(b'"');
+            out.extend_from_slice(text);
+            out.extend_from_slice(&[b'"', if is_key { b':' } else { b',' }]);
+        } else {
+            break;
+        }
+        (*input, items_left) = (rest, items_left - 1);
+    }
+    (container.items_left, container.item_start, container.input_left) = (items_left, out.len(), input.bytes_left());
 }
 
 #[inline(always)]
@@ -115,7 +145,7 @@ fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Contai
         Token::F64(number) if !number.is_finite() => write_string(name_of_float(number), out),
         Token::F32(number) => serde_json::to_writer(out, &number).ok()?,
         Token::F64(number) => serde_json::to_writer(out, &number).ok()?,
-        Token::Text(text) => match str::from_utf8(text).ok()? {
+        Token::Text(text) => match as_text(text)? {
             key if is_long_text && u16::try_from(key.len()).is_ok() && resembles_none(key) => {
                 write_string(&format!("\"{key}\""), out);
             }

@@ -221,6 +221,15 @@ proptest! {
     }
 
     #[test]
+    fn so_it_does_for_short_keys_and_small_numbers(
+        maps in vec(btree_map(r#"[a"\\é\n\x7f]{0,2}"#, (0..120_u32, "[b\"]?", btree_map(0..20_u8, 0..2000_u16, 0..4)), 0..5), 0..4),
+        counts in btree_map("[a-c]{0,40}", 0..120_u32, 0..20),
+    ) {
+        let binary = Payload::from_value(Encoding::Binary, &(&maps, &counts)).unwrap();
+        prop_assert_eq!(binary.in_json().unwrap().bytes, serde_json::to_vec(&(&maps, &counts)).unwrap());
+    }
+
+    #[test]
     fn any_bytes_become_json_or_nothing(bytes in vec(any::<u8>(), 0..12)) {
         let mut out = Vec::new();
         match (Payload { encoding: Encoding::Binary, bytes }).write_as(Encoding::Json, &mut out) {

@@ -41,10 +41,10 @@ use loom_units::{Moment, ShardId};
 
 use self::admission::Arrival;
 pub(super) use self::handover::Released;
-use self::open::{OpenCall, OpenCalls};
+use self::open::{OpenCall, OpenCalls, Way};
 pub(super) use self::queries::Queries;
 use self::responses::Responses;
-use self::table::Table;
+use self::table::{Connection, Table};
 use super::client_outbox::{ADMIN, ClientOutbox};
 use super::uplink::Uplink;
 use super::windows::Windows;
@@ -60,6 +60,8 @@ const CALLS_PER_TURN: usize = 4096;
 pub(super) struct Calls {
     /// The calls that have been read, and not yet admitted.
     arrivals: Vec<Arrival>,
+    /// The ways that those have taken. It is empty but while they are admitted.
+    ways: Vec<Way>,
     table: Table,
     open: OpenCalls,
     responses: Responses,
@@ -101,6 +103,7 @@ impl Calls {
     pub(super) fn new(seed: u64, max_bytes: usize, slow_call: Duration, timeouts: Timeouts, windows: Windows) -> Self {
         Self {
             arrivals: Vec::new(),
+            ways: Vec::new(),
             table: Table::default(),
             open: OpenCalls::new(seed, max_bytes),
             responses: Responses::default(),
@@ -124,7 +127,7 @@ impl Calls {
     }
 
     pub(super) fn connection_bytes(&self, connection: ConnectionId) -> usize {
-        self.table.connection(connection).map_or(0, table::Connection::bytes)
+        self.table.connection(connection).map_or(0, Connection::bytes)
     }
 
     /// The size of the arguments of the connection's open calls.
@@ -146,6 +149,13 @@ impl Calls {
         &mut self.windows
     }
 
+    /// Whether the driver should read more of the connection now.
+    #[inline]
+    pub(super) fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
+        self.windows.may_read_on(now, connection, &mut self.table)
+    }
+
+    #[inline]
     pub(super) fn times(&mut self) -> &mut CallTimes {
         &mut self.times
     }
@@ -163,7 +173,7 @@ impl Calls {
         let (code, pause, connection) = (error.code, pause_of(&error), self.table.connection_of(client).id);
         if error.is_declined {
             self.turned_away += 1;
-            self.windows.note_refusal(uplink.now(), connection);
+            self.windows.note_refusal(uplink.now(), connection, &mut self.table);
         }
         let (name, outcome) = (self.table[client].name.clone(), error.into());
         clients.reply(connection, Reply { client: name, seq, outcome, via: None, lane: None, stages: None, window }, 0);
@@ -195,7 +205,7 @@ impl Calls {
         if self.table[client].has_had_answer(seq) {
             return;
         }
-        let (now, timing, pipeline) = (uplink.now(), uplink.timing(), &mut self.table[client].pipeline);
+        let (now, pipeline) = (uplink.now(), &mut self.table[client].pipeline);
         // A call that is refused for an earlier one does not lengthen that one's pause.
         if let Some(pause) = pause.filter(|_| !pipeline.has_gap_before(seq) && pipeline.paused_until() <= Some(now)) {
             pipeline.pause_until(now + pause);
@@ -207,9 +217,8 @@ impl Calls {
                 Some(pause) if later.is_untaken() => Overload::EarlierCall(pause).error(self.timeouts),
                 _ => behind_gap(),
             };
-            self.windows.note_reply(now, clients, later.connection(), None);
-            later.clock().note_behind(timing);
-            later.answer(timing, &mut self.times, clients, error.into(), (None, None), None);
+            later.clock().note_behind(uplink.timing());
+            self.reply(uplink, clients, later, error.into(), (&Source::default(), None));
         }
         self.count_gaps(clients, client);
     }
@@ -237,20 +246,44 @@ impl Calls {
     /// The connection's open calls run their course, unheard.
     pub(super) fn handle_close(&mut self, connection: ConnectionId) {
         assert!(self.arrivals.is_empty(), "a call would open its connection again");
-        self.windows.handle_close(connection);
         self.table.close(connection);
     }
 
     /// Takes out a call that is about to be answered.
-    #[inline]
+    #[inline(always)]
     fn remove(&mut self, slot: usize) -> OpenCall {
         let call = self.open.remove(slot);
-        let load = &mut self.table.connection_of(call.client()).load;
+        let Connection { id, load, .. } = self.table.connection_of(call.client());
         load.calls -= 1;
         load.duplicates -= call.duplicates() as usize;
-        load.bytes -= call.request().call.args.bytes.len();
-        self.count_replies(call.connection(), call.arrived(), 1 + u64::from(call.duplicates()));
+        load.bytes -= call.bytes();
+        let connection = *id;
+        self.count_replies(connection, call.arrived(), 1 + u64::from(call.duplicates()));
         call
+    }
+
+    /// Replies to a call that has been removed, and to each of its duplicates. It may be given another window than its shard's.
+    #[inline(always)]
+    fn reply(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        call: OpenCall,
+        outcome: Outcome,
+        (source, window): (&Source, Option<NonZeroU32>),
+    ) {
+        // A rival's client has no name in the table.
+        let client =
+            if call.is_rival() { &call.request().call.client } else { &self.table[call.client()].name }.clone();
+        let Connection { id, flow, .. } = self.table.connection_of(call.client());
+        let home = || call.request().home().as_str();
+        let usual =
+            flow.as_mut().and_then(|it| self.windows.note_reply(uplink.now(), clients, (*id, it), source.shard, home));
+        let (via, lane, window) = (source.via.clone(), source.lane, window.or(usual));
+        let (place, reply) =
+            (clients.len(), Reply { client, seq: call.seq(), outcome, via, lane, stages: None, window });
+        clients.reply(*id, reply, call.duplicates());
+        call.end(uplink.timing(), &mut self.times, place);
     }
 
     #[inline]
@@ -271,7 +304,28 @@ impl Calls {
         self.answered.clear();
     }
 
-    /// Answers an open call, and lets the next ones of its pipeline go or fail.
+    /// Answers an open call with its result, and lets the next ones of its pipeline go.
+    #[inline(always)]
+    fn succeed(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        slot: usize,
+        outcome: Outcome,
+        source: &Source,
+    ) {
+        let call = self.remove(slot);
+        let (client, seq, acks_at_once) = (call.client(), call.seq(), call.acks_at_once());
+        self.reply(uplink, clients, call, outcome, (source, None));
+        let pipeline = &mut self.table[client].pipeline;
+        pipeline.remove(seq, slot);
+        pipeline.note_outcome(seq);
+        // A duplicate may have been refused meanwhile, and an answered call is not sent again.
+        pipeline.close_gap(seq);
+        self.go_on_after(uplink, clients, (client, seq), acks_at_once);
+    }
+
+    /// Answers an open call in any way, and lets the next ones of its pipeline go or fail.
     fn finish(
         &mut self,
         uplink: &mut Uplink<'_>,
@@ -280,8 +334,16 @@ impl Calls {
         mut outcome: Outcome,
         source: &Source,
     ) {
-        let call = self.remove(slot);
-        let (client, seq, ack, arrived) = (call.client(), call.seq(), call.request().call.ack, call.arrived());
+        let call = &self.open[slot];
+        // No access rule has let this caller in, so he is not told where the target is.
+        let is_stranger = match (&outcome, &call.request().purpose) {
+            (Outcome::Error(_), Purpose::Unadmitted | Purpose::Denied(_) | Purpose::Recall) => true,
+            (Outcome::Rejected(_, why), Purpose::Unadmitted | Purpose::Recall) => why.code == "forbidden",
+            (Outcome::Error(error), _) => error.code == ErrorCode::Forbidden,
+            _ => false,
+        };
+        let source = if is_stranger { &Source { shard: source.shard, ..Source::default() } } else { source };
+        let (client, seq, arrived, acks_at_once) = (call.client(), call.seq(), call.arrived(), call.acks_at_once());
         let (mut code, mut pause) = (None, None);
         if let Outcome::Error(error) = &mut outcome {
             error.is_in_doubt = error.code.is_retryable() && call.is_in_doubt(source.shard.is_some());
@@ -290,47 +352,44 @@ impl Calls {
             pause = (error.code == ErrorCode::Overloaded)
                 .then(|| pause_of(error).filter(|_| call.overload.is_none()).unwrap_or_default());
         }
-        let from = source.shard.map(|shard| (shard, call.request().home().as_str()));
-        let window = self.windows.note_reply(uplink.now(), clients, call.connection(), from);
-        let tried_for = || call.age_on_arrival() + (uplink.now() - arrived);
-        let window = code.and_then(|code| self.window_with_error(code, tried_for())).or(window);
-        // No access rule has let this caller in, so he is not told where the target is.
-        let is_stranger = match (&outcome, &call.request().purpose) {
-            (Outcome::Error(_), Purpose::Unadmitted | Purpose::Denied(_) | Purpose::Recall) => true,
-            (Outcome::Rejected(_, why), Purpose::Unadmitted | Purpose::Recall) => why.code == "forbidden",
-            _ => code == Some(ErrorCode::Forbidden),
-        };
-        let place = if is_stranger { (None, None) } else { (source.via.clone(), source.lane) };
-        let is_alone = matches!(call.request().purpose, Purpose::Recall);
-        call.answer(uplink.timing(), &mut self.times, clients, outcome, place, window);
-        if is_alone {
-            return self.table[client].pipeline.remove(seq, slot);
+        let window = code.and_then(|it| self.window_with_error(it, call.age_on_arrival() + (uplink.now() - arrived)));
+        let is_rival = call.is_rival();
+        if code.is_none() && !is_rival {
+            return self.succeed(uplink, clients, slot, outcome, source);
         }
-
-        if code.is_some_and(depends_on_build) {
+        let call = self.remove(slot);
+        self.reply(uplink, clients, call, outcome, (source, window));
+        let Some(code) = code.filter(|_| !is_rival) else { return self.table[client].pipeline.remove(seq, slot) };
+        if depends_on_build(code) {
             self.note_refusal(clients, client, seq);
         }
-        let pipeline = &mut self.table[client].pipeline;
-        pipeline.remove(seq, slot);
-        if code.is_none() {
-            pipeline.note_outcome(seq);
+        self.table[client].pipeline.remove(seq, slot);
+        self.table[client].pipeline.close_gap(seq);
+        if !code.is_retryable() || self.table[client].has_had_answer(seq) {
+            return self.go_on_after(uplink, clients, (client, seq), acks_at_once);
         }
-        // A duplicate may have been refused meanwhile, and an answered call is not sent again.
-        pipeline.close_gap(seq);
-        if code.is_some_and(ErrorCode::is_retryable) && !self.table[client].has_had_answer(seq) {
-            self.table[client].pipeline.note_wait(seq, arrived);
-            self.open_gap(uplink, clients, client, seq, pause);
-            // An earlier call may have been waiting for these to come back.
-            return self.answer_stopped(uplink, clients, client);
-        }
-        let pipeline = &mut self.table[client].pipeline;
-        let (answered, is_idle) = (pipeline.answered_up_to(), pipeline.is_idle());
-        if !acks_at_once(seq, ack) {
+        self.table[client].pipeline.note_wait(seq, arrived);
+        self.open_gap(uplink, clients, client, seq, pause);
+        // An earlier call may have been waiting for these to come back.
+        self.answer_stopped(uplink, clients, client);
+    }
+
+    /// The client's call `seq` has ended, and will not come again.
+    #[inline(always)]
+    fn go_on_after(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        (client, seq): (usize, u64),
+        acks_at_once: bool,
+    ) {
+        let is_idle = self.table[client].pipeline.is_idle();
+        if !acks_at_once {
             if self.table.connection_of(client).expects_calls() {
-                self.table.remember_answers(client, answered);
+                self.table.remember_answers(client, self.table[client].pipeline.answered_up_to());
             }
         } else if is_idle {
-            self.table.forget_answers(client, ack);
+            self.table.forget_answers(client, seq - 1);
         }
         if !is_idle {
             self.table[client].pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
@@ -373,7 +432,7 @@ impl Calls {
             self.look(uplink, clients);
         }
         self.calls_left = CALLS_PER_TURN;
-        self.windows.poll(uplink.now(), clients).min(self.next_look)
+        self.windows.poll(uplink.now(), clients, &mut self.table).min(self.next_look)
     }
 
     /// If the turn has no room for all that is due, the next one looks again.
@@ -406,12 +465,6 @@ fn age_on_arrival(request: &Request) -> Duration {
 /// Whether a node of another build might apply a call that has had this final error.
 fn depends_on_build(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::UnknownEvent | ErrorCode::BadRequest | ErrorCode::Forbidden)
-}
-
-/// Such a client closes a needless gap itself, which saves remembering most clients.
-#[inline]
-fn acks_at_once(seq: u64, ack: u64) -> bool {
-    ack > 0 && ack == seq.saturating_sub(1)
 }
 
 fn behind_gap() -> CallError {

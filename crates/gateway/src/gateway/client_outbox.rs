@@ -45,25 +45,25 @@ impl ClientOutbox {
     }
 
     /// Sends a reply, and once more for each of its call's duplicates.
-    #[inline]
-    pub(super) fn reply(&mut self, connection: ConnectionId, mut reply: Reply, duplicates: u32) {
-        if !self.leader_hints.is_empty() {
-            self.remove_leader_hint(connection, &mut reply);
+    #[inline(always)]
+    pub(super) fn reply(&mut self, connection: ConnectionId, reply: Reply, duplicates: u32) {
+        self.messages.push((connection, NodeMessage::Reply(reply)));
+        if duplicates > 0 || !self.leader_hints.is_empty() {
+            self.revise_reply(duplicates);
         }
-        let reply = NodeMessage::Reply(reply);
-        if duplicates > 0 && connection != ADMIN {
-            self.repeated.push((connection, reply.clone(), duplicates));
-        }
-        self.send(connection, reply);
     }
 
-    fn remove_leader_hint(&self, connection: ConnectionId, reply: &mut Reply) {
-        if let Some(leader_hint) = self.leader_hints.get(&connection).and_then(Weak::upgrade)
+    fn revise_reply(&mut self, duplicates: u32) {
+        let Some((connection, NodeMessage::Reply(reply))) = self.messages.last_mut() else { return };
+        if let Some(leader_hint) = self.leader_hints.get(connection).and_then(Weak::upgrade)
             && let (via, lane) = &*leader_hint.borrow()
             && (via, lane) == (&reply.via, &reply.lane)
             && !matches!(reply.outcome, Outcome::Error(_))
         {
             (reply.via, reply.lane) = (None, None);
+        }
+        if duplicates > 0 && *connection != ADMIN {
+            self.repeated.push((*connection, NodeMessage::Reply(reply.clone()), duplicates));
         }
     }
 
@@ -131,7 +131,7 @@ impl ClientOutbox {
         &mut self.messages
     }
 
-    pub(super) fn flush(&mut self, driver: &mut impl Transport, mut admin_reply: impl FnMut(NodeMessage)) {
+    pub(super) fn flush<T: Transport>(&mut self, driver: &mut T, mut admin_reply: impl FnMut(NodeMessage)) {
         self.for_outputs.end_turn();
         self.for_updates.end_turn();
         for (connection, outputs) in self.replays.drain(..) {
@@ -140,20 +140,22 @@ impl ClientOutbox {
         for (connection, bytes) in self.first_updates.drain(..) {
             driver.note_first_update(connection, bytes);
         }
-        let mut deliveries = self.deliveries.drain(..);
-        for (place, (connection, message)) in self.messages.drain(..).enumerate() {
-            while deliveries.as_slice().first().is_some_and(|&(after, ..)| after == place)
-                && let Some((_, connection, delivery)) = deliveries.next()
-            {
-                driver.deliver(connection, &delivery);
+        let mut sent = 0;
+        let mut send_up_to = |driver: &mut T, end: usize| {
+            for run in self.messages[std::mem::replace(&mut sent, end)..end].chunk_by(|a, b| a.0 == b.0) {
+                let (connection, messages) = (run[0].0, run.iter().map(|(_, message)| message));
+                match connection {
+                    ADMIN => messages.cloned().for_each(&mut admin_reply),
+                    _ => driver.send_run(connection, messages),
+                }
             }
-            if connection == ADMIN {
-                admin_reply(message);
-            } else {
-                driver.send_client(connection, &message);
-            }
+        };
+        for (after, connection, delivery) in self.deliveries.drain(..) {
+            send_up_to(driver, after);
+            driver.deliver(connection, &delivery);
         }
-        deliveries.for_each(|(_, connection, delivery)| driver.deliver(connection, &delivery));
+        send_up_to(driver, self.messages.len());
+        self.messages.clear();
         for (connection, reply, times) in self.repeated.drain(..) {
             for _ in 0..times {
                 driver.send_client(connection, &reply);

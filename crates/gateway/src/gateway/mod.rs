@@ -25,7 +25,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_cluster::{Directory, Membership};
-use loom_engine::{Application, Builds, OutdatedRules, Purpose, Request, ToGateway, Viewer, limits};
+use loom_engine::{
+    Application, Builds, OutdatedRules, Purpose, Request, RequestId, Response, ToGateway, Viewer, limits,
+};
 use loom_protocol::schema::Kind;
 use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path, Role, Stamp, Timeouts, following, visit};
 use loom_units::{Moment, Random, ShardId};
@@ -258,7 +260,7 @@ impl Gateway {
     /// Whether the driver should read more of the connection now.
     #[inline]
     pub fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
-        self.calls.windows().may_read_on(now, connection)
+        self.calls.may_read_on(now, connection)
     }
 
     /// An admin operation of this node's own. [`Gateway::flush`] hands its reply back.
@@ -446,12 +448,18 @@ impl Gateway {
         self.calls.times().set_explanation(None);
     }
 
+    /// The most usual [message](Self::handle_message).
+    #[inline(always)]
+    pub fn handle_response(&mut self, uplink: &mut Uplink<'_>, from: ShardId, id: RequestId, response: Response) {
+        self.calls.add_response(uplink, &mut self.clients, from, id, response);
+    }
+
     /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.
     #[inline]
     pub fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {
         let clients = &mut self.clients;
         match message {
-            ToGateway::Response(id, response) => self.calls.add_response(uplink, clients, from, id, response),
+            ToGateway::Response(id, response) => self.handle_response(uplink, from, id, response),
             ToGateway::Allowances(allowances) => {
                 self.calls.windows().handle_allowances(uplink.now(), from, *allowances)
             }
@@ -496,8 +504,9 @@ impl Gateway {
             timing.ledger.switch_to(Activity::Clients);
             let times = self.calls.times();
             times.explain_replies(timing, record, unix_ms, directory, self.clients.messages());
-            times.take_requests().for_each(|request| self.spare_requests.put(request));
+            self.spare_requests.put(times.take_requests());
         }
+        self.calls.times().end_turn();
     }
 
     /// Hands all that is for clients to the driver, and the replies to admin operations to `admin_reply`.

@@ -16,34 +16,41 @@ const LOOKAHEAD: usize = 4;
 #[derive(Default)]
 pub(super) struct SpareRequests(Vec<Rc<Request>>);
 
+/// Whether the request's memory is worth keeping. That is asked as its call comes, since by the end it has left the cache.
+#[inline]
+pub(super) fn is_reusable(Request { call, .. }: &Request) -> bool {
+    call.args.bytes.capacity() + call.to.as_str().len() + call.event.len() <= MAX_BYTES
+}
+
 impl SpareRequests {
+    /// Takes [reusable](is_reusable) requests. An engine may still have some of them.
     #[inline]
-    pub(super) fn put(&mut self, request: Rc<Request>) {
-        let is_small =
-            request.call.args.bytes.capacity() + request.call.to.as_str().len() + request.call.event.len() <= MAX_BYTES;
-        if self.0.len() < MAX_KEPT && is_small && Rc::strong_count(&request) == 1 {
-            self.0.push(request);
-        }
+    pub(super) fn put(&mut self, requests: impl Iterator<Item = Rc<Request>>) {
+        self.0.extend(requests);
+        self.0.truncate(MAX_KEPT);
     }
 
-    /// A request to which nothing else refers. Each of its fields must be overwritten.
+    /// A request of which each field must be overwritten.
     #[inline]
     pub(super) fn take(&mut self) -> Rc<Request> {
         if let Some([later, .., next, _]) = self.0.last_chunk::<LOOKAHEAD>() {
             prefetch(&**later);
-            prefetch(&next.call.args.bytes[..]);
+            next.call.args.bytes.first().into_iter().for_each(prefetch);
         }
-        self.0.pop().unwrap_or_else(|| {
-            Rc::new(Request {
-                id: RequestId::default(),
-                purpose: Purpose::Event,
-                caller: Caller::new("", Role::Player),
-                call: Call::default(),
-                home: None,
-                after: None,
-                arrived_ms: 0,
-                number: None,
-            })
-        })
+        self.0.pop().unwrap_or_else(blank)
     }
+}
+
+#[cold]
+fn blank() -> Rc<Request> {
+    Rc::new(Request {
+        id: RequestId::default(),
+        purpose: Purpose::Event,
+        caller: Caller::new("", Role::Player),
+        call: Call::default(),
+        home: None,
+        after: None,
+        arrived_ms: 0,
+        number: None,
+    })
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_cluster::Directory;
-use loom_engine::{FromGateway, Purpose, Request, Route, SendingNumber};
+use loom_engine::{FromGateway, Purpose, Request, Route};
 use loom_protocol::Path;
-use loom_units::{Moment, NodeId, ShardId, Silence};
+use loom_units::{Moment, NodeId, ShardId, Silence, Term};
 
 use crate::network::census::Census;
 use crate::network::outbox::Outbox;
@@ -138,15 +138,20 @@ impl<'a> Uplink<'a> {
         self.silent_for(shard) >= Silence::Failed.after()
     }
 
-    /// Like [`Self::send`], for a request that the gateway keeps, which an engine on this lane shares. It is numbered with `serial`, if
-    /// it has one.
+    /// The lane that is to get a request for the shard now, and the term in which it leads. While none is known, a change follows once
+    /// there is one.
     #[inline]
-    pub(super) fn send_request(&mut self, shard: ShardId, request: &mut Rc<Request>, serial: Option<u64>) {
-        let peer = self.router.address(self.now, shard, true, self.directory);
-        let serial = serial.filter(|_| peer.is_some());
-        Rc::make_mut(request).number = serial.map(|serial| SendingNumber { term: self.router.term(shard), serial });
-        if let Some(peer) = peer {
-            self.outbox.send(peer, Envelope::FromGateway(shard, FromGateway::Request(request.clone())));
+    pub(super) fn way_to(&mut self, shard: ShardId) -> Option<(Peer, Term)> {
+        Some((self.router.address(self.now, shard, true, self.directory)?, self.router.term(shard)))
+    }
+
+    /// Sends a request that the gateway keeps, and that an engine on this lane shares.
+    #[inline(always)]
+    pub(super) fn send_request(&mut self, to: Peer, shard: ShardId, request: Rc<Request>) {
+        if self.outbox.is_me(to) {
+            self.outbox.own_requests.add(shard, request);
+        } else {
+            self.outbox.send_away(to, &Envelope::FromGateway(shard, FromGateway::Request(request)));
         }
     }
 

@@ -19,7 +19,7 @@ use loom_protocol::{NodeMessage, Path, Timeouts};
 use loom_units::{HashMap, Moment, ShardId};
 
 use super::client_count::ClientCount;
-use super::client_outbox::{ADMIN, ClientOutbox};
+use super::client_outbox::ClientOutbox;
 use crate::ConnectionId;
 
 /// No connection's window is narrower, so a player's own socket seldom needs to hear of one.
@@ -46,7 +46,6 @@ pub(super) struct Windows {
     placement: Box<dyn Fn(&str) -> Placement>,
     /// Only shards that have narrowed something, each with the time at which that lapses.
     shards: HashMap<ShardId, (Allowances, Moment)>,
-    connections: HashMap<ConnectionId, Flow>,
     /// The connections that have a [`Limit`]. Some may have closed.
     limited: Vec<ConnectionId>,
     /// When the lane's share of time for refusals will have paid for those made so far.
@@ -60,6 +59,11 @@ pub(super) struct Flow {
     open: u32,
     client_count: Option<Box<ClientCount>>,
     limit: Option<Box<Limit>>,
+}
+
+/// Keeps each connection's [`Flow`] beside its calls.
+pub(super) trait Flows {
+    fn flow_of(&mut self, connection: ConnectionId) -> Option<&mut Flow>;
 }
 
 struct Limit {
@@ -123,6 +127,15 @@ impl Limit {
 }
 
 impl Flow {
+    /// A call has been opened, whose client's name has this keyed hash.
+    #[inline(always)]
+    pub(super) fn note_call(&mut self, now: Moment, client: u64) {
+        self.open += 1;
+        if self.open >= COUNTED_FROM || self.client_count.is_some() {
+            self.client_count.get_or_insert_with(|| Box::new(ClientCount::new(now))).note(now, client);
+        }
+    }
+
     fn may_be_read(&self, now: Moment) -> bool {
         self.limit.as_ref().is_none_or(|limit| {
             now >= limit.unread_until && limit.window.is_none_or(|window| self.open <= window + window / TOLERANCE)
@@ -169,7 +182,6 @@ impl Windows {
             timeouts,
             placement,
             shards: HashMap::default(),
-            connections: HashMap::default(),
             limited: Vec::new(),
             refusals_paid_at: Moment(0),
             next_review: Moment::NEVER,
@@ -209,68 +221,70 @@ impl Windows {
         self.of_client(shard, home) < window_of(Allowance::WIDEST)
     }
 
-    /// The pause with which to decline a call that has `waited` so long, if the shard is overloaded and might not turn it away before
+    /// The pause with which to decline a call that `arrived` so long ago, if the shard is overloaded and might not turn it away before
     /// the gateway must answer.
     #[inline]
-    pub(super) fn pause_for_late_call(&self, shard: ShardId, home: &str, waited: Duration) -> Option<Duration> {
-        let is_late = !self.shards.is_empty() && waited > self.timeouts.latest_sending() && self.is_narrow(shard, home);
-        is_late.then(|| self.timeouts.min_pause())
-    }
-
-    /// A call has been opened, whose client's name has this keyed hash.
-    #[inline]
-    pub(super) fn note_call(&mut self, now: Moment, connection: ConnectionId, client: u64) {
-        if connection == ADMIN {
-            return;
-        }
-        let flow = self.connections.entry(connection).or_default();
-        flow.open += 1;
-        if flow.open >= COUNTED_FROM || flow.client_count.is_some() {
-            flow.client_count.get_or_insert_with(|| Box::new(ClientCount::new(now))).note(now, client);
-        }
+    pub(super) fn pause_for_late_call(
+        &self,
+        shard: ShardId,
+        home: &str,
+        now: Moment,
+        arrived: Moment,
+    ) -> Option<Duration> {
+        let is_late = !self.shards.is_empty() && now - arrived > self.timeouts.latest_sending();
+        (is_late && self.is_narrow(shard, home)).then(|| self.timeouts.min_pause())
     }
 
     /// An open call is answered. Returns its client's window, if the answer is `from` a shard.
-    #[inline]
-    pub(super) fn note_reply(
+    #[inline(always)]
+    pub(super) fn note_reply<'a>(
         &mut self,
         now: Moment,
         clients: &mut ClientOutbox,
-        connection: ConnectionId,
-        from: Option<(ShardId, &str)>,
+        (connection, flow): (ConnectionId, &mut Flow),
+        from: Option<ShardId>,
+        home: impl FnOnce() -> &'a str,
     ) -> Option<NonZeroU32> {
-        let allowances = from.map(|(shard, home)| (shard, self.allowances(shard, home)));
-        let flow = self.connections.get_mut(&connection)?;
         flow.open -= 1;
-        if flow.limit.is_some() {
-            flow.resume_if_due(now, connection, clients);
+        if self.shards.is_empty() && flow.limit.is_none() {
+            return from.map(|_| window_of(Allowance::WIDEST));
         }
-        let (shard, (of_shard, of_unit)) = allowances?;
-        let of_client = of_unit.map_or(of_shard, |of_unit| of_unit.min(of_shard));
+        flow.resume_if_due(now, connection, clients);
+        Some(self.note_source(now, (connection, flow), from?, home()))
+    }
+
+    fn note_source(
+        &mut self,
+        now: Moment,
+        (connection, flow): (ConnectionId, &mut Flow),
+        shard: ShardId,
+        home: &str,
+    ) -> NonZeroU32 {
+        let (of_shard, of_unit) = self.allowances(shard, home);
         // A flooded unit's clients can't fill their connection's window, which they share with its neighbours.
         let of_connection =
             of_unit.map_or(of_shard, |of_unit| of_unit.stepped(Allowance::DOUBLING.into()).min(of_shard));
         if flow.limit.is_some() || (of_connection < Allowance::WIDEST && flow.open >= NARROWEST / 2) {
             let is_guest = self.shards.get(&shard).is_some_and(|(allowances, _)| allowances.is_guest);
-            self.limit(now, connection).note_reply(shard, of_unit.is_some(), is_guest, of_connection);
+            self.limit(now, connection, flow).note_reply(shard, of_unit.is_some(), is_guest, of_connection);
         }
-        Some(window_of(of_client))
+        window_of(of_unit.map_or(of_shard, |of_unit| of_unit.min(of_shard)))
     }
 
     /// The gateway itself has declined a call, which a client that keeps its windows and pauses seldom causes.
-    pub(super) fn note_refusal(&mut self, now: Moment, connection: ConnectionId) {
+    pub(super) fn note_refusal(&mut self, now: Moment, connection: ConnectionId, flows: &mut impl Flows) {
         let free = TIME_FOR_EACH_REFUSAL * FREE_REFUSALS;
         // A connection that is left unread for long would seem to have a dead node.
         let latest = now + free + self.timeouts.silence() / 4;
         self.refusals_paid_at = (self.refusals_paid_at.max(now) + TIME_FOR_EACH_REFUSAL).min(latest);
         let debt = (self.refusals_paid_at - now).saturating_sub(free);
-        if debt > Duration::ZERO && connection != ADMIN {
-            self.limit(now, connection).unread_until = now + debt;
+        if let Some(flow) = flows.flow_of(connection).filter(|_| debt > Duration::ZERO) {
+            self.limit(now, connection, flow).unread_until = now + debt;
         }
     }
 
-    fn limit(&mut self, now: Moment, connection: ConnectionId) -> &mut Limit {
-        self.connections.entry(connection).or_default().limit.get_or_insert_with(|| {
+    fn limit<'a>(&mut self, now: Moment, connection: ConnectionId, flow: &'a mut Flow) -> &'a mut Limit {
+        flow.limit.get_or_insert_with(|| {
             self.limited.push(connection);
             self.next_review = self.next_review.min(now + self.timeouts.review_period());
             Box::new(Limit { sources: Vec::new(), window: None, unread_until: now, is_stopped: false, assured_at: now })
@@ -279,11 +293,11 @@ impl Windows {
 
     /// Whether the driver should read on. If not, it is told when to resume.
     #[inline]
-    pub(super) fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
+    pub(super) fn may_read_on(&self, now: Moment, connection: ConnectionId, flows: &mut impl Flows) -> bool {
         if self.limited.is_empty() {
             return true;
         }
-        let Some(flow) = self.connections.get_mut(&connection) else { return true };
+        let Some(flow) = flows.flow_of(connection) else { return true };
         let may_read = flow.may_be_read(now);
         if let Some(limit) = &mut flow.limit {
             limit.is_stopped |= !may_read;
@@ -291,30 +305,24 @@ impl Windows {
         may_read
     }
 
-    pub(super) fn handle_close(&mut self, connection: ConnectionId) {
-        self.connections.remove(&connection);
-    }
-
-    pub(super) fn release(&mut self, connection: ConnectionId) -> Option<Flow> {
+    pub(super) fn release(&mut self, connection: ConnectionId) {
         self.limited.retain(|&other| other != connection);
-        self.connections.remove(&connection)
     }
 
     /// The connection may have been told of a window, and must then be told when that ends.
-    pub(super) fn adopt(&mut self, now: Moment, connection: ConnectionId, flow: Flow) {
+    pub(super) fn adopt(&mut self, now: Moment, connection: ConnectionId, flow: &Flow) {
         if flow.limit.is_some() {
             self.limited.push(connection);
             self.next_review = self.next_review.min(now + self.timeouts.review_period());
         }
-        self.connections.insert(connection, flow);
     }
 
     /// Does what is due, and returns when to call again.
-    pub(super) fn poll(&mut self, now: Moment, clients: &mut ClientOutbox) -> Moment {
+    pub(super) fn poll(&mut self, now: Moment, clients: &mut ClientOutbox, flows: &mut impl Flows) -> Moment {
         if now >= self.next_review {
             self.shards.retain(|_, &mut (_, lapses)| now < lapses);
             self.limited.retain(|&connection| {
-                self.connections.get_mut(&connection).is_some_and(|flow| {
+                flows.flow_of(connection).is_some_and(|flow| {
                     flow.review(now, connection, clients);
                     flow.limit.is_some()
                 })

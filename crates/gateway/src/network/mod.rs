@@ -3,6 +3,7 @@
 pub(crate) mod census;
 pub mod control_message;
 pub mod outbox;
+pub mod own_requests;
 pub mod packet;
 pub mod router;
 mod search;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use loom_units::{LaneKey, NodeId};
 
+use crate::network::own_requests::OwnRequests;
 use crate::network::packet::{Envelope, Header, MessageCounts, MessageKind, Peer, Relay, Signal, VERSION};
 use crate::parcel::Parcel;
 use crate::timing::Usage;
@@ -19,6 +20,7 @@ pub struct Outbox {
     lanes: usize,
     /// Envelopes from this lane to itself, which are never encoded.
     local: VecDeque<Envelope>,
+    pub own_requests: OwnRequests,
     /// A lane has few correspondents in one turn, and writes to the same one many times in a row.
     packets: Vec<Packet>,
     /// For each node that can't be reached directly, the one to go through.
@@ -38,8 +40,8 @@ impl Outbox {
     pub fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
         assert!(lane < lanes, "a node of {lanes} lanes has no lane {lane}");
         let key = LaneKey(lane.try_into().expect("a lane is selected by one byte"));
-        let (local, packets, detours, sent) = Default::default();
-        Self { me: Peer(node, key), lanes, local, packets, detours, sent }
+        let (local, own_requests, packets, detours, sent) = Default::default();
+        Self { me: Peer(node, key), lanes, local, own_requests, packets, detours, sent }
     }
 
     /// This lane.
@@ -120,7 +122,7 @@ impl Outbox {
     /// Whether the lane has sent itself something that it has not taken yet.
     #[inline]
     pub fn has_local(&self) -> bool {
-        !self.local.is_empty()
+        !self.local.is_empty() || !self.own_requests.is_empty()
     }
 
     /// Whether it has anything for other lanes.

@@ -197,6 +197,12 @@ impl Ledger {
         Moment(self.latest.at * 1000)
     }
 
+    /// The same in microseconds.
+    #[inline]
+    pub(super) fn micros(&self) -> u64 {
+        self.latest.at
+    }
+
     /// The lane's time since it started.
     pub fn totals(&self) -> Usage {
         self.latest.totals

@@ -27,7 +27,7 @@ mod threshold;
 
 use std::time::Duration;
 
-pub(crate) use calls::CallClock;
+pub(crate) use calls::{CallClock, ExplanationNumber};
 pub use calls::{CallTimes, Explanation};
 use ledger::micros_between;
 pub use ledger::{Activity, Ledger, ThreadMeter, ThreadTimes, Usage};

@@ -36,6 +36,8 @@ pub struct ShardTimes {
     released: VecDeque<(Range<usize>, Rc<CommittedBatch>)>,
     /// What each gateway was last told of since the outbox was empty: when the requests came, and where their batch's responses end.
     last_told: Vec<(GatewayId, Option<Group>)>,
+    /// Where the batch's responses end that the lane's own gateway was last told of.
+    own_group_end: usize,
     ration: Ration,
 }
 
@@ -138,7 +140,7 @@ impl ShardTimes {
 
     /// Takes the response at `place` in the outbox, which is for this lane's own gateway. Returns the shard's part, unless that
     /// is as for the gateway's response before.
-    #[inline]
+    #[inline(always)]
     pub fn note_own_response(
         &mut self,
         timing: &Timing,
@@ -146,7 +148,22 @@ impl ShardTimes {
         key: RequestKey,
         leader_of: &dyn Fn(ShardId) -> Option<NodeId>,
     ) -> Option<ShardPart> {
+        if place < self.own_group_end && (self.waits.is_empty() || !self.waits.contains_key(&key)) {
+            return None;
+        }
+        self.begin_own_group(timing, place, key, leader_of)
+    }
+
+    fn begin_own_group(
+        &mut self,
+        timing: &Timing,
+        place: usize,
+        key: RequestKey,
+        leader_of: &dyn Fn(ShardId) -> Option<NodeId>,
+    ) -> Option<ShardPart> {
         let waits = self.begin_group(place, key, Moment(0))?;
+        self.own_group_end =
+            self.batch_at(place).filter(|_| waits.spans().is_empty()).map_or(0, |(places, _)| places.end);
         Some(self.part(timing, place, &waits, leader_of))
     }
 
@@ -221,6 +238,7 @@ impl ShardTimes {
     pub fn note_empty_outbox(&mut self) {
         self.released.clear();
         self.last_told.clear();
+        self.own_group_end = 0;
     }
 }
 

@@ -152,9 +152,13 @@ impl SlowCalls {
         self.current.profile.count(calls);
     }
 
+    /// So many slow calls have had these stages. Each is also to be [added](Self::add).
+    pub(super) fn count_slow(&mut self, stages: &Stages, calls: u64) {
+        self.current.profile.record_sample(stages.spans(), calls);
+    }
+
     pub(super) fn add(&mut self, at: u64, request: &Request, stages: &Stages) {
         let (period, latency) = (&mut self.current, stages.micros());
-        period.profile.record(stages.spans());
         if period.calls.len() == CALLS_PER_PERIOD {
             match period.calls.first_entry() {
                 Some(quickest) if quickest.key().0 < latency => drop(quickest.remove()),

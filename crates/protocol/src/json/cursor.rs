@@ -2,6 +2,7 @@
 
 use super::fields::{Fields, read_message};
 use super::scanner::{Scanner, not_json};
+use super::usual;
 use crate::{BadFrame, Call, Found, FrameStep};
 
 /// The most white space that one step skips.
@@ -40,16 +41,21 @@ impl Cursor {
                 (Expects::Comma, Some(b',')) => Expects::Message,
                 (Expects::End, None) => Expects::Nothing,
                 (Expects::Frame, _) => {
-                    let fields = read_message(&frame[self.at..])?;
+                    let found = match usual::read_call(&frame[self.at..], call) {
+                        Some(length) if self.at + length == frame.len() => Found::Call,
+                        _ => read_message(&frame[self.at..])?.client_message(call),
+                    };
                     self.expects = Expects::Nothing;
-                    return Ok(FrameStep { bytes: frame.len() - start, message: Some(fields.client_message(call)) });
+                    return Ok(FrameStep { bytes: frame.len() - start, message: Some(found) });
                 }
                 (Expects::FirstMessage | Expects::Message, Some(_)) => {
-                    let mut scanner = Scanner::new(&frame[self.at..]);
-                    let fields = Fields::scan(&mut scanner)?;
-                    self.at += scanner.offset();
+                    let (length, found) = match usual::read_call(&frame[self.at..], call) {
+                        Some(length) => (length, Found::Call),
+                        None => first_message(&frame[self.at..], call)?,
+                    };
+                    self.at += length;
                     self.expects = if frame[self.at..] == *b"]" { Expects::Nothing } else { Expects::Comma };
-                    return Ok(FrameStep { bytes: self.at - start, message: Some(fields.client_message(call)) });
+                    return Ok(FrameStep { bytes: self.at - start, message: Some(found) });
                 }
                 _ => return Err(not_json("an array is `[`, messages with commas between them, and `]`")),
             };
@@ -57,4 +63,11 @@ impl Cursor {
         }
         Ok(FrameStep { bytes: self.at - start, message: None })
     }
+}
+
+/// The message that `text` begins with, after its length.
+fn first_message(text: &[u8], call: &mut Call) -> Result<(usize, Found), BadFrame> {
+    let mut scanner = Scanner::new(text);
+    let found = Fields::scan(&mut scanner)?.client_message(call);
+    Ok((scanner.offset(), found))
 }

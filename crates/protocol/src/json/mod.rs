@@ -5,6 +5,7 @@ mod fields;
 mod read;
 mod scanner;
 mod tree;
+mod usual;
 mod write;
 
 pub(crate) use cursor::Cursor;

@@ -8,6 +8,11 @@ use std::borrow::Cow;
 use serde::de::IgnoredAny;
 
 use crate::BadFrame;
+use crate::message_pack::as_text;
+use crate::words::find_special;
+
+/// A value that nests more deeply is not plain.
+const PLAIN_DEPTH: u8 = 6;
 
 pub(crate) struct Scanner<'a> {
     text: &'a [u8],
@@ -43,7 +48,7 @@ impl<'a> Scanner<'a> {
             None => checked_length(rest)?,
         };
         self.at += length;
-        str::from_utf8(&rest[..length]).map_err(|_| not_json("the text is not UTF-8"))
+        as_text(&rest[..length]).ok_or_else(|| not_json("the text is not UTF-8"))
     }
 
     /// Goes over an array. `each` must take one item.
@@ -98,20 +103,45 @@ impl<'a> Scanner<'a> {
     }
 }
 
-/// The length of the string without escapes or the whole number that `text` begins with, if it does. Nearly all keys and
-/// values of a call are such, and a parser costs more to set up than they do to read.
+/// The length of the value that `text` begins with, if that has no white space, escape or fraction, and is followed by what may follow an
+/// item. Nearly all keys and values of a call are such, and a parser costs more to set up than they do to read.
 #[inline]
-fn plain_length(text: &[u8]) -> Option<usize> {
-    match text.split_first()? {
-        (b'"', rest) => {
-            let end = rest.iter().position(|&byte| byte == b'"' || byte == b'\\' || byte < b' ')?;
-            (rest[end] == b'"').then_some(end + 2)
+pub(super) fn plain_length(text: &[u8]) -> Option<usize> {
+    let rest = after_plain_value(text, PLAIN_DEPTH)?;
+    matches!(rest.first(), Some(b',' | b':' | b'}' | b']')).then_some(text.len() - rest.len())
+}
+
+/// The contents of the string without escapes that `text` begins with, and what follows it.
+#[inline(always)]
+pub(super) fn plain_text(text: &[u8]) -> Option<(&[u8], &[u8])> {
+    let text = text.strip_prefix(b"\"")?;
+    let (contents, rest) = text.split_at_checked(find_special(text)?)?;
+    Some((contents, rest.strip_prefix(b"\"")?))
+}
+
+#[inline(always)]
+fn after_plain_value(text: &[u8], levels: u8) -> Option<&[u8]> {
+    match text {
+        [b'"', ..] => Some(plain_text(text)?.1),
+        [b'1'..=b'9', rest @ ..] | [b'-', b'1'..=b'9', rest @ ..] => {
+            Some(&rest[rest.iter().position(|byte| !byte.is_ascii_digit())?..])
         }
-        (b'1'..=b'9', rest) => {
-            let end = rest.iter().position(|byte| !byte.is_ascii_digit())?;
-            matches!(rest[end], b',' | b'}').then_some(end + 1)
+        [b'0', rest @ ..] | [b'{', b'}', rest @ ..] | [b'[', b']', rest @ ..] => Some(rest),
+        [b'{', rest @ ..] => after_plain_items(rest, b'}', levels.checked_sub(1)?),
+        [b'[', rest @ ..] => after_plain_items(rest, b']', levels.checked_sub(1)?),
+        _ => text.strip_prefix(b"true").or(text.strip_prefix(b"false")).or(text.strip_prefix(b"null")),
+    }
+}
+
+fn after_plain_items(mut text: &[u8], close: u8, levels: u8) -> Option<&[u8]> {
+    loop {
+        if close == b'}' {
+            text = plain_text(text)?.1.strip_prefix(b":")?;
         }
-        _ => None,
+        match after_plain_value(text, levels)?.split_first()? {
+            (b',', rest) => text = rest,
+            (&byte, rest) => return (byte == close).then_some(rest),
+        }
     }
 }
 
@@ -142,6 +172,16 @@ proptest::proptest! {
     fn a_plain_value_is_as_long_as_the_parser_finds_it(text in r#"["0-9]["0-9a\\,}.e\n é]{0,8}"#) {
         if let Some(length) = plain_length(text.as_bytes()) {
             proptest::prop_assert_eq!(checked_length(text.as_bytes()), Ok(length));
+        }
+    }
+
+    #[test]
+    fn so_is_a_plain_array_or_object(text in r#"[\[{]([\[\]{},,]|"a":|"b",|-?[01]{1,2},?|1\.5|true|nul|\}\}|\]\]){0,8}"#) {
+        for end in ["", "],", "},", "0],", "0},", "0}],", "0]},"] {
+            let text = format!("{text}{end}");
+            if let Some(length) = plain_length(text.as_bytes()) {
+                proptest::prop_assert_eq!(checked_length(text.as_bytes()), Ok(length));
+            }
         }
     }
 }

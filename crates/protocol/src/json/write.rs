@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::timing::Stages;
+use crate::words::find_special;
 use crate::{
     Call, CallError, Change, ClientMessage, Encoding, MirrorUpdate, NodeMessage, Outcome, Path, Payload, Reply, Stamp,
 };
@@ -204,7 +205,7 @@ pub(crate) fn write_integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
 
 #[inline]
 pub(crate) fn write_string(value: &str, out: &mut Vec<u8>) {
-    if value.bytes().any(|byte| byte < b' ' || byte == b'"' || byte == b'\\') {
+    if find_special(value.as_bytes()).is_some() {
         serde_json::to_writer(out, value).expect("a vector takes any string");
     } else {
         write_quoted(value.as_bytes(), out);

@@ -20,6 +20,7 @@ const OPEN_CALLS: usize = 1 << 18;
 
 pub(crate) struct Cluster {
     pub(crate) now: Now,
+    pub(crate) encoding: Encoding,
     nodes: Vec<Node>,
     sent_bytes: u64,
 }
@@ -33,10 +34,14 @@ pub(crate) struct Totals {
 }
 
 impl Cluster {
-    pub(crate) fn found(tuning: &Tuning) -> Self {
+    pub(crate) fn found(tuning: &Tuning, encoding: Encoding) -> Self {
         let now = Now { moment: Moment(0), unix_ms: START_MS };
-        let mut cluster =
-            Self { now, nodes: (0..NODES).map(|nth| Node::new(now, nth, tuning)).collect(), sent_bytes: 0 };
+        let mut cluster = Self {
+            now,
+            encoding,
+            nodes: (0..NODES).map(|nth| Node::new(now, nth, tuning, encoding)).collect(),
+            sent_bytes: 0,
+        };
         cluster.wait(Duration::from_secs(5));
         cluster.insist("init", &json!({"tolerate": 2}), |answer| [200, 409].contains(&answer.status));
         cluster.insist("status", &json!({}), |answer| answer.body["ready"] == true);
@@ -51,9 +56,9 @@ impl Cluster {
     pub(crate) fn send(&mut self, node: usize, call: &Call) {
         let frame = &mut self.nodes[node].calls;
         if frame.is_empty() {
-            let _start = Encoding::Binary.open_frame(frame);
+            let _start = self.encoding.open_frame(frame);
         }
-        Encoding::Binary.append_call(call, frame);
+        self.encoding.append_call(call, frame);
     }
 
     /// Lets a little time pass. Each frame that a node sends to its client goes to `receive`.
@@ -65,7 +70,7 @@ impl Cluster {
             self.pass_on(nth);
             let frame = &mut self.nodes[nth].sent.frame;
             if !frame.is_empty() {
-                Encoding::Binary.close_frame(FrameStart(0), frame);
+                self.encoding.close_frame(FrameStart(0), frame);
                 receive(nth, frame);
                 frame.clear();
             }
@@ -139,7 +144,7 @@ struct Node {
 }
 
 impl Node {
-    fn new(now: Now, nth: usize, tuning: &Tuning) -> Self {
+    fn new(now: Now, nth: usize, tuning: &Tuning, encoding: Encoding) -> Self {
         let name = format!("n{nth}");
         let (id, disk) = (NodeId::of(&name), Rc::<MemoryDisk>::default());
         let identity = Identity {
@@ -160,7 +165,9 @@ impl Node {
         };
         let settings = Arc::new(NodeSettings { identity, tuning: tuning.clone(), secret: Default::default() });
         let lane = Lane::new(now, settings, 0, loom::application::<emberfall::World>(), Arc::default(), disk.clone());
-        let (lane, sent) = (lane.expect("an empty disk can be read"), Sent::default());
+        let lane = lane.expect("an empty disk can be read");
+        let (packets, greetings, dials, frame, answer) = Default::default();
+        let sent = Sent { encoding, packets, greetings, dials, frame, answer };
         Self { id, lane, disk, sent, inbox: Vec::new(), calls: Vec::new(), deadline: now.moment, last_turn: now.moment }
     }
 
@@ -190,8 +197,8 @@ impl Node {
 
     #[inline(never)]
     fn read_calls(&mut self, now: Now) {
-        Encoding::Binary.close_frame(FrameStart(0), &mut self.calls);
-        let (mut cursor, mut call) = (FrameCursor::new(Encoding::Binary), Call::default());
+        self.sent.encoding.close_frame(FrameStart(0), &mut self.calls);
+        let (mut cursor, mut call) = (FrameCursor::new(self.sent.encoding), Call::default());
         let caller = Caller::new("", Role::Operator);
         while !cursor.is_finished() {
             if let Some(Found::Call) = cursor.step_into(&self.calls, &mut call).message {
@@ -204,8 +211,8 @@ impl Node {
 }
 
 /// What a lane has sent in this step.
-#[derive(Default)]
 struct Sent {
+    encoding: Encoding,
     packets: Vec<(NodeId, Vec<u8>)>,
     greetings: Vec<String>,
     dials: Vec<NodeId>,
@@ -220,9 +227,9 @@ impl Transport for Sent {
 
     fn send_client(&mut self, _: ConnectionId, message: &NodeMessage) {
         if self.frame.is_empty() {
-            let _start = Encoding::Binary.open_frame(&mut self.frame);
+            let _start = self.encoding.open_frame(&mut self.frame);
         }
-        Encoding::Binary.append_node_message(message, &mut self.frame);
+        self.encoding.append_node_message(message, &mut self.frame);
     }
 
     fn close_client(&mut self, _: ConnectionId) {

@@ -1,5 +1,5 @@
 //! The whole path of an event through five lanes, in one thread and in virtual time, under the game's mix, with heirs and
-//! checkpoints: `cargo bench -p emberfall-game --bench lanes [-- PLAYERS [EVENTS_A_SECOND [EVENTS]]]`.
+//! checkpoints: `cargo bench -p emberfall-game --bench lanes [-- PLAYERS [EVENTS_A_SECOND [EVENTS]]] [--json]`.
 //!
 //! It leaves out the `node` and `storage` crates and the kernel. `cargo xtask instructions lanes` counts it by stage.
 
@@ -12,6 +12,7 @@ mod players;
 use std::time::Instant;
 
 use loom_lane::Tuning;
+use loom_protocol::Encoding;
 
 use crate::cluster::Cluster;
 use crate::players::Players;
@@ -32,7 +33,9 @@ fn main() {
     for bytes in [&mut tuning.replicas.checkpoint_log_bytes, &mut tuning.replicas.segment_bytes] {
         *bytes = *bytes * count as usize / FULL_PLAYERS;
     }
-    let mut players = Players::spawn(Cluster::found(&tuning), count as u32);
+    let encoding =
+        if std::env::args().any(|argument| argument == "--json") { Encoding::Json } else { Encoding::Binary };
+    let mut players = Players::spawn(Cluster::found(&tuning, encoding), count as u32);
     // Shards name their heirs only after some busy seconds.
     players.play(rate / 8, rate);
     players.play(rate, rate / 4);

@@ -92,8 +92,8 @@ impl Players {
     }
 
     fn step(&mut self) {
-        let mut frames = Vec::new();
-        self.cluster.step(|node, frame| frames.push((node, decode_replies(frame))));
+        let (mut frames, encoding) = (Vec::new(), self.cluster.encoding);
+        self.cluster.step(|node, frame| frames.push((node, decode_replies(encoding, frame))));
         for (node, messages) in frames {
             self.note_replies(node, messages);
         }
@@ -137,7 +137,7 @@ impl Players {
             ack: player.seq - 1,
             to: event.target().expect("the event is well formed"),
             event: event.name().into(),
-            args: event.args(Encoding::Binary),
+            args: event.args(self.cluster.encoding),
         };
         (player.open, self.open) = (Some((call, home)), self.open + 1);
         self.transmit(number);
@@ -191,9 +191,9 @@ impl Players {
 }
 
 #[inline(never)]
-fn decode_replies(frame: &[u8]) -> Vec<NodeMessage> {
+fn decode_replies(encoding: Encoding, frame: &[u8]) -> Vec<NodeMessage> {
     let mut messages = Vec::new();
-    Encoding::Binary.decode_node_frame(frame, |it| messages.push(it)).expect("a lane's frames are well formed");
+    encoding.decode_node_frame(frame, |it| messages.push(it)).expect("a lane's frames are well formed");
     messages
 }
 

@@ -9,15 +9,17 @@ use loom_engine::{Purpose, Repeat, Request, limits, refuse_reused_id};
 use loom_pages::KeyHash;
 use loom_protocol::{CallError, ErrorCode, Overload};
 use loom_units::{Random, table_hash};
+use smallvec::SmallVec;
 
+use super::table::Connection;
 use super::{Calls, LOOK_EVERY, behind_gap};
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ClientOutbox;
 use crate::gateway::uplink::Uplink;
 use crate::timing::CallClock;
 
-/// As many as an engine starts together.
-const BATCH: usize = 16;
+/// Their requests still fit the first cache when the engines get them.
+const BATCH: usize = 32;
 /// A call with larger arguments ends its batch, so that no connection takes much memory that is not counted.
 const LARGE_CALL_BYTES: usize = 1024;
 
@@ -73,47 +75,36 @@ impl Calls {
         let mut arrivals = std::mem::take(&mut self.arrivals);
         self.prefetch_pipelines(&arrivals);
         for arrival in arrivals.drain(..) {
-            let client = self.table.open_client(
-                arrival.connection_slot,
-                &arrival.request.call.client,
-                KeyHash::from_hash(arrival.hash),
-            );
+            let hash = KeyHash::from_hash(arrival.hash);
+            let client = self.table.open_client(arrival.connection_slot, &arrival.request.call.client, hash);
             self.admit(uplink, clients, client, arrival);
             self.table.settle(client);
         }
         self.arrivals = arrivals;
+        self.ways.clear();
     }
 
     /// Fetches the calls' clients into the cache, and the open calls that they will follow.
     fn prefetch_pipelines(&self, arrivals: &[Arrival]) {
-        let mut slots = [None; BATCH];
-        for (slot, arrival) in slots.iter_mut().zip(arrivals) {
-            let client = self.table.likely_client(arrival.connection_slot, KeyHash::from_hash(arrival.hash));
-            *slot = client.inspect(|&client| self.table.prefetch(client));
+        let known =
+            arrivals.iter().filter_map(|it| self.table.likely_client(it.connection_slot, KeyHash::from_hash(it.hash)));
+        let mut slots = SmallVec::<[usize; BATCH]>::new();
+        for client in known {
+            self.table.prefetch(client);
+            slots.push(client);
         }
-        for slot in &mut slots {
-            *slot = slot
-                .and_then(|client| self.table[client].pipeline.last_slot())
-                .inspect(|&call| self.open.prefetch(call));
-        }
-        for slot in slots.into_iter().flatten() {
-            self.open[slot].prefetch_home();
-        }
+        slots.retain(|slot| {
+            let last = self.table[*slot].pipeline.last_slot().inspect(|&call| self.open.prefetch(call));
+            last.map(|call| *slot = call).is_some()
+        });
+        slots.iter().for_each(|&slot| self.open[slot].prefetch_home());
     }
 
-    #[inline]
+    #[inline(always)]
     fn admit(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, client: usize, mut arrival: Arrival) {
         match self.judge(uplink, clients, client, &mut arrival) {
             Ok(Verdict::Open(age)) => self.open_call(uplink, client, arrival, age),
-            Ok(Verdict::Rival) => {
-                // It takes no effect, and so needs no place in its client's order.
-                Rc::make_mut(&mut arrival.request).purpose = Purpose::Recall;
-                let hash = KeyHash::from_hash(Random(self.open.serial()).next_u64());
-                let stand_in = self.table.add_client(arrival.connection_slot, "".into(), hash);
-                self.open_call(uplink, stand_in, arrival, Duration::ZERO);
-                self.answer_stopped(uplink, clients, stand_in);
-                self.table.settle(stand_in);
-            }
+            Ok(Verdict::Rival) => self.open_rival(uplink, clients, arrival),
             Ok(Verdict::Duplicate(slot)) => {
                 self.table.connection_of(client).load.duplicates += 1;
                 self.open[slot].note_duplicate();
@@ -122,29 +113,51 @@ impl Calls {
         }
     }
 
+    /// It takes no effect, and so needs no place in its client's order.
+    #[cold]
+    fn open_rival(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, mut arrival: Arrival) {
+        Rc::make_mut(&mut arrival.request).purpose = Purpose::Recall;
+        let hash = KeyHash::from_hash(Random(self.open.serial()).next_u64());
+        let stand_in = self.table.add_client(arrival.connection_slot, "".into(), hash);
+        self.open_call(uplink, stand_in, arrival, Duration::ZERO);
+        self.answer_stopped(uplink, clients, stand_in);
+        self.table.settle(stand_in);
+    }
+
     #[inline(always)]
     fn open_call(&mut self, uplink: &mut Uplink<'_>, client: usize, arrival: Arrival, age: Duration) {
-        let Arrival { connection, hash, mut request, mut clock, .. } = arrival;
+        let Arrival { hash, mut request, mut clock, .. } = arrival;
         let (now, seq) = (uplink.now(), request.call.seq);
         if !age.is_zero() {
             let request = Rc::make_mut(&mut request);
             request.arrived_ms = request.arrived_ms.saturating_sub(age.as_millis() as u64);
         }
-        let load = &mut self.table.connection_of(client).load;
+        let Connection { load, flow, .. } = self.table.connection_of(client);
         load.calls += 1;
         load.bytes += request.call.args.bytes.len();
-        self.windows.note_call(now, connection, hash);
+        if let Some(flow) = flow {
+            flow.note_call(now, hash);
+        }
         clock.note_admitted(uplink.timing());
         let is_query = self.queries.contains(&request.call);
-        let slot = self.open.insert(now, (connection, client), request, clock, is_query);
+        let slot = self.open.insert(now, client, request, clock, is_query);
         self.next_look = self.next_look.min(now + LOOK_EVERY);
         let pipeline = &mut self.table[client].pipeline;
         pipeline.insert(seq, slot);
-        pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+        if !pipeline.has_lone_call() {
+            return pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+        }
+        let call = &self.open[slot];
+        let (Some(shard), sort) = (uplink.shard_for(call.request()), call.sort()) else { return };
+        let way = self.ways.iter().find(|way| (way.shard, way.sort) == (shard, sort)).copied().unwrap_or_else(|| {
+            self.ways.push(self.open.way_to(uplink, shard, sort));
+            self.ways[self.ways.len() - 1]
+        });
+        self.open.send(uplink, slot, &way, None);
     }
 
     /// Every reason for which a gateway refuses a call as it comes.
-    #[inline]
+    #[inline(always)]
     fn judge(
         &mut self,
         uplink: &Uplink<'_>,
@@ -152,17 +165,48 @@ impl Calls {
         client: usize,
         arrival: &mut Arrival,
     ) -> Result<Verdict, Box<CallError>> {
-        self.table[client].pipeline.note_arrival(arrival.request.call.seq);
+        let (pipeline, seq) = (&mut self.table[client].pipeline, arrival.request.call.seq);
+        let is_next = pipeline.takes_as_next(seq);
+        if !is_next {
+            pipeline.note_arrival(seq);
+        }
         if let Some(error) = arrival.objection.take() {
             return Err(error);
         }
-        let (now, timeouts, call, limit) = (uplink.now(), self.timeouts, &arrival.request.call, arrival.limit);
-        let overloaded = |reason: Overload| Err(reason.error(timeouts).into());
         // Routing such a path takes time that grows with the square of its length, and no map could hold it.
         if arrival.request.home().as_str().len() > limits::PATH_BYTES {
             let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
             return Err(CallError::new(ErrorCode::BadRequest, why).into());
         }
+        if is_next && self.table.connection_of(client).load.calls < arrival.limit {
+            return self.check_room(uplink, client).map(|()| Verdict::Open(Duration::ZERO));
+        }
+        self.judge_beside_others(uplink, clients, client, arrival)
+    }
+
+    #[inline(always)]
+    fn check_room(&self, uplink: &Uplink<'_>, client: usize) -> Result<(), Box<CallError>> {
+        if !uplink.is_founded() {
+            return Err(CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet").into());
+        }
+        if self.table[client].pipeline.is_full() || self.open.is_full() {
+            let reason = Overload::NodeCalls(Random(self.open.serial() ^ self.turned_away).next_u64());
+            return Err(reason.error(self.timeouts).into());
+        }
+        Ok(())
+    }
+
+    /// The reasons that lie in the other calls of its client and its connection.
+    #[inline(never)]
+    fn judge_beside_others(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        client: usize,
+        arrival: &Arrival,
+    ) -> Result<Verdict, Box<CallError>> {
+        let (now, timeouts, call, limit) = (uplink.now(), self.timeouts, &arrival.request.call, arrival.limit);
+        let overloaded = |reason: Overload| Err(reason.error(timeouts).into());
         let load = self.table.connection_of(client).load;
         let pipeline = &mut self.table[client].pipeline;
         let original = pipeline.slot_of(call.seq);
@@ -198,18 +242,13 @@ impl Calls {
         }
         let has_paused = pipeline.paused_until().is_some();
         pipeline.note_in_order();
-        if !uplink.is_founded() {
-            return Err(CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet").into());
-        }
-        if pipeline.is_full() || self.open.is_full() {
-            return overloaded(Overload::NodeCalls(Random(self.open.serial() ^ self.turned_away).next_u64()));
-        }
+        self.check_room(uplink, client)?;
         if !is_retry {
             return Ok(Verdict::Open(Duration::ZERO));
         }
         // Else a call that can't be given up might be declined again and again, while new ones get in.
         // And a client that must repeat several calls would wait the whole queue out for each.
         let least = if has_paused { timeouts.queue_limit() } else { Duration::ZERO };
-        Ok(Verdict::Open(pipeline.waited(now, call.seq).max(least)))
+        Ok(Verdict::Open(self.table[client].pipeline.waited(now, call.seq).max(least)))
     }
 }

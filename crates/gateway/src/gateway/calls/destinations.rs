@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_pages::Slots;
 use loom_units::{HashMap, Moment, ShardId};
 
-use super::ring::{Place, Ring};
+use super::ring::{Place, Ring, Ticket};
 
 /// The two sorts wait for very different times, and the holes behind a slow call take memory. So they share no ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -50,8 +50,12 @@ pub(super) struct Suspicion {
 }
 
 impl Arrears {
-    /// A call whose last sending is at `place` has had a response, which perhaps `is_to_it`. Returns whether that shows a loss.
     #[inline]
+    pub(super) fn has_suspicion(&self) -> bool {
+        self.suspicion.is_some()
+    }
+
+    /// A call whose last sending is at `place` has had a response, which perhaps `is_to_it`. Returns whether that shows a loss.
     pub(super) fn note_response(&mut self, now: Moment, place: Place, is_to_it: bool) -> bool {
         let Some(suspicion) = &mut self.suspicion else { return false };
         if place < suspicion.end {
@@ -81,49 +85,53 @@ pub(super) struct Outage {
 #[derive(Clone, Copy)]
 pub(super) struct Listing {
     pub(super) destination: u32,
-    pub(super) place: Place,
+    pub(super) ticket: Ticket,
 }
 
 /// Each has a number, which is good until the next [sweep](Self::sweep).
 #[derive(Default)]
 pub(super) struct Destinations {
     all: Slots<Destination>,
-    numbers: HashMap<(ShardId, Sort), usize>,
+    /// For each [`Sort`].
+    numbers: [HashMap<ShardId, usize>; 2],
 }
 
 impl Destinations {
     pub(super) fn find(&self, shard: ShardId, sort: Sort) -> Option<usize> {
-        self.numbers.get(&(shard, sort)).copied()
+        self.numbers[sort as usize].get(&shard).copied()
     }
 
     pub(super) fn numbers(&self) -> Vec<usize> {
         self.all.iter().map(|(number, _)| number).collect()
     }
 
-    #[inline]
-    pub(super) fn add(&mut self, shard: ShardId, sort: Sort, slot: usize) -> Listing {
-        let number = *self.numbers.entry((shard, sort)).or_insert_with(|| {
+    pub(super) fn open(&mut self, shard: ShardId, sort: Sort) -> usize {
+        *self.numbers[sort as usize].entry(shard).or_insert_with(|| {
             let (sendings, arrears) = Default::default();
             self.all.insert(Destination { shard, sort, sendings, arrears, outage: None })
-        });
-        Listing { destination: number as u32, place: self.all[number].sendings.push(slot) }
+        })
+    }
+
+    #[inline(always)]
+    pub(super) fn add(&mut self, destination: u32, slot: usize) -> Listing {
+        Listing { destination, ticket: self.all[destination as usize].sendings.push(slot) }
     }
 
     #[inline]
     pub(super) fn remove(&mut self, listing: Listing) {
-        self.all[listing.destination as usize].sendings.remove(listing.place);
+        self.all[listing.destination as usize].sendings.remove(listing.ticket);
     }
 
     /// Forgets those that have no calls.
     pub(super) fn sweep(&mut self) {
-        self.numbers.retain(|_, &mut number| {
-            self.all[number].sendings.shrink();
-            let is_empty = self.all[number].sendings.is_empty();
-            if is_empty {
+        for number in self.numbers() {
+            let Destination { shard, sort, sendings, .. } = &mut self.all[number];
+            sendings.shrink();
+            if sendings.places().is_empty() {
+                self.numbers[*sort as usize].remove(shard);
                 self.all.remove(number);
             }
-            !is_empty
-        });
+        }
     }
 }
 

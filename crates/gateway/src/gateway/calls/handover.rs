@@ -12,7 +12,7 @@ use crate::gateway::windows::Flow;
 
 pub(in crate::gateway) struct Released {
     clients: Vec<Client>,
-    flow: Option<Flow>,
+    flow: Flow,
 }
 
 impl Calls {
@@ -32,13 +32,13 @@ impl Calls {
         if self.has_open_calls(connection) {
             return None;
         }
-        Some(Released { clients: self.table.release(connection), flow: self.windows.release(connection) })
+        self.windows.release(connection);
+        let (clients, flow) = self.table.release(connection);
+        Some(Released { clients, flow: flow.unwrap_or_default() })
     }
 
     pub(in crate::gateway) fn adopt(&mut self, now: Moment, connection: ConnectionId, released: Released) {
-        self.table.adopt(connection, released.clients);
-        if let Some(flow) = released.flow {
-            self.windows.adopt(now, connection, flow);
-        }
+        self.windows.adopt(now, connection, &released.flow);
+        self.table.adopt(connection, released.clients, released.flow);
     }
 }

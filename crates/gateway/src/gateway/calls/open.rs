@@ -1,23 +1,21 @@
 //! The calls that await their replies, and the table in which a shard's response finds them.
 
-use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use compact_str::CompactString;
-use loom_engine::{Predecessor, Purpose, Request, RequestId};
+use loom_engine::{Predecessor, Purpose, Request, RequestId, SendingNumber};
 use loom_pages::{Slots, prefetch};
+use loom_protocol::CallError;
 use loom_protocol::timing::Cause;
-use loom_protocol::{CallError, Outcome, Reply};
-use loom_units::{Moment, ShardId};
+use loom_units::{Moment, ShardId, Term};
 
 use super::destinations::{Destinations, Listing, Sort};
-use super::ring::{Place, Ring};
+use super::ring::{Ring, Ticket};
 use super::{age_on_arrival, request_id};
-use crate::ConnectionId;
-use crate::gateway::client_outbox::ClientOutbox;
+use crate::gateway::spare_requests::is_reusable;
 use crate::gateway::uplink::Uplink;
+use crate::network::packet::Peer;
 use crate::timing::{CallClock, CallTimes, Timing};
 
 pub(super) const MAX_OPEN: usize = request_id::SLOTS;
@@ -43,33 +41,86 @@ pub(super) struct OpenCalls {
     shrunk_at: Moment,
 }
 
+/// It has all that a usual reply needs, since by then its request has left the cache.
+#[repr(align(64))]
 pub(super) struct OpenCall {
-    connection: ConnectionId,
-    /// Its client's slot in the [table](super::table).
-    client: u32,
     request: Rc<Request>,
+    seq: u64,
     /// Its sendings have had ids from the one to the other, and its request has the last.
     first_id: RequestId,
     last_id: RequestId,
     arrived: Moment,
+    /// Where and when it was last sent, and how it is listed there. They mean nothing while it is [`Whereabouts::New`].
+    shard: ShardId,
+    sent_at: Moment,
+    listing: Listing,
+    /// Its place by age.
+    ticket: Ticket,
+    /// Its client's slot in the [table](super::table).
+    client: u32,
+    /// The size of its arguments.
+    bytes: u32,
+    /// How often the client has sent it again while it was open.
+    duplicates: u32,
+    whereabouts: Whereabouts,
     sort: Sort,
-    /// Where it is by its age, and by its last sending.
-    place: Place,
-    listing: Option<Listing>,
-    /// Where and when it was last sent, unless that sending has come to nothing.
-    sent: Option<(ShardId, Moment)>,
+    nature: Nature,
     /// Its shard did not have its predecessor, so it waits until it is the first of its pipeline.
     was_out_of_order: bool,
     /// Some sending of it may have been applied, or yet be. Until then each sending is numbered, and a shard's word that
     /// it was turned away is final.
     is_in_doubt: bool,
-    pub(super) is_query: bool,
+    hops: u8,
     /// Why its shard has declined it, if not for its queue.
     pub(super) overload: Option<Box<CallError>>,
-    hops: u8,
-    /// How often the client has sent it again while it was open.
-    duplicates: u32,
     clock: CallClock,
+}
+
+/// How calls of one sort get to a shard. It holds for as long as the gateway has its [`Uplink`].
+#[derive(Clone, Copy)]
+pub(super) struct Way {
+    pub(super) shard: ShardId,
+    pub(super) sort: Sort,
+    destination: u32,
+    leader: Option<(Peer, Term)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whereabouts {
+    /// It has never been sent.
+    New,
+    Sent,
+    /// Its last sending has come to nothing.
+    Back,
+}
+
+/// What is known of a call as it comes.
+#[derive(Clone, Copy)]
+struct Nature(u8);
+
+impl Nature {
+    const QUERY: u8 = 1;
+    const RIVAL: u8 = 2;
+    const ACKS_AT_ONCE: u8 = 4;
+    const REUSABLE: u8 = 8;
+
+    #[inline]
+    fn of(request: &Request, is_query: bool) -> Self {
+        let (call, is_rival) = (&request.call, matches!(request.purpose, Purpose::Recall));
+        let acks_at_once = call.ack > 0 && call.ack == call.seq.saturating_sub(1);
+        let bit = |bit, is_set| if is_set { bit } else { 0 };
+        Self(
+            bit(Self::QUERY, is_query)
+                | bit(Self::RIVAL, is_rival)
+                | bit(Self::ACKS_AT_ONCE, acks_at_once)
+                | bit(Self::REUSABLE, is_reusable(request)),
+        )
+    }
+
+    #[inline]
+    fn has(self, bit: u8) -> bool {
+        self.0 & bit != 0
+    }
 }
 
 impl OpenCalls {
@@ -82,10 +133,11 @@ impl OpenCalls {
         self.slots.len()
     }
 
-    pub(super) fn oldest(&self, sort: Sort) -> Option<usize> {
-        self.by_age[sort as usize].oldest()
+    pub(super) fn oldest(&mut self, sort: Sort) -> Option<usize> {
+        self.by_age[sort as usize].trim()
     }
 
+    #[inline]
     pub(super) fn is_full(&self) -> bool {
         self.slots.len() >= MAX_OPEN || self.bytes >= self.max_bytes
     }
@@ -96,36 +148,39 @@ impl OpenCalls {
     }
 
     /// Opens a call of the client in this slot, and returns the call's own.
-    #[inline]
+    #[inline(always)]
     pub(super) fn insert(
         &mut self,
         now: Moment,
-        (connection, client): (ConnectionId, usize),
+        client: usize,
         request: Rc<Request>,
         clock: CallClock,
         is_query: bool,
     ) -> usize {
-        self.bytes += request.call.args.bytes.len();
-        let id = self.next_id(self.slots.next_slot());
+        let (slot, bytes) = (self.slots.next_slot(), request.call.args.bytes.len());
         let sort = if request.purpose.is_event() { Sort::Event } else { Sort::Admin };
-        let place = self.by_age[sort as usize].push(self.slots.next_slot());
+        let (id, ticket) = (self.next_id(slot), self.by_age[sort as usize].push(slot));
+        self.bytes += bytes;
         self.slots.insert(OpenCall {
-            connection,
-            client: client as u32,
+            seq: request.call.seq,
+            nature: Nature::of(&request, is_query),
             request,
             first_id: id,
             last_id: id,
             arrived: now,
+            shard: ShardId(0),
+            sent_at: now,
+            listing: Listing { destination: 0, ticket },
+            ticket,
+            client: client as u32,
+            bytes: bytes.try_into().expect("a call's size is bounded"),
+            duplicates: 0,
+            whereabouts: Whereabouts::New,
             sort,
-            place,
-            listing: None,
-            sent: None,
             was_out_of_order: false,
             is_in_doubt: false,
-            is_query,
-            overload: None,
             hops: 0,
-            duplicates: 0,
+            overload: None,
             clock,
         })
     }
@@ -136,15 +191,14 @@ impl OpenCalls {
         request_id::new(self.serial, slot)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn remove(&mut self, slot: usize) -> OpenCall {
         let call = self.slots.remove(slot);
-        self.by_age[call.sort as usize].remove(call.place);
-        if let Some(listing) = call.listing {
+        self.by_age[call.sort as usize].remove(call.ticket);
+        if let Some(listing) = call.listing() {
             self.destinations.remove(listing);
         }
-        self.bytes -= call.request().call.args.bytes.len();
-        assert!(self.bytes == 0 || !self.slots.is_empty(), "{} bytes are counted for no call", self.bytes);
+        self.bytes -= call.bytes();
         call
     }
 
@@ -175,20 +229,39 @@ impl OpenCalls {
     #[inline]
     pub(super) fn note_response(&mut self, now: Moment, slot: usize, id: RequestId) -> bool {
         let call = &self.slots[slot];
-        let Some(Listing { destination, place }) = call.listing else { return false };
-        self.destinations[destination as usize].arrears.note_response(now, place, call.awaits(id))
+        let Some(Listing { destination, ticket }) = call.listing() else { return false };
+        let destination = &mut self.destinations[destination as usize];
+        destination.arrears.has_suspicion()
+            && destination.arrears.note_response(now, destination.sendings.place_of(ticket), call.awaits(id))
+    }
+
+    /// The way for a call that is about to be sent.
+    pub(super) fn way_to(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, sort: Sort) -> Way {
+        Way { shard, sort, destination: self.destinations.open(shard, sort) as u32, leader: uplink.way_to(shard) }
     }
 
     /// Sends an unsent call.
-    #[inline]
-    pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, shard: ShardId, after: Option<Predecessor>) {
+    #[inline(always)]
+    pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, way: &Way, after: Option<Predecessor>) {
         self.last_sending = self.last_sending.saturating_add(1);
-        let id = self.next_id(slot);
+        let (id, serial, shard) = (self.next_id(slot), self.last_sending, way.shard);
         let call = &mut self.slots[slot];
-        if let Some(earlier) = call.listing.replace(self.destinations.add(shard, call.sort, slot)) {
+        assert!(call.whereabouts != Whereabouts::Sent, "a call has one sending at a time");
+        assert!(after.as_ref().is_none_or(|before| before.seq < call.seq), "a call follows an earlier one");
+        if let Some(earlier) = call.listing() {
             self.destinations.remove(earlier);
         }
-        call.send(uplink, shard, after, id, self.last_sending);
+        call.listing = self.destinations.add(way.destination, slot);
+        (call.whereabouts, call.shard, call.sent_at, call.last_id) = (Whereabouts::Sent, shard, uplink.now(), id);
+        // An admin operation has nobody to give it up.
+        call.is_in_doubt |= call.sort == Sort::Admin;
+        call.clock.note_sent(uplink.timing());
+        let number = way.leader.filter(|_| !call.is_in_doubt).map(|(_, term)| SendingNumber { term, serial });
+        let request = Rc::make_mut(&mut call.request);
+        (request.id, request.after, request.number) = (id, after, number);
+        if let Some((peer, _)) = way.leader {
+            uplink.send_request(peer, shard, call.request.clone());
+        }
     }
 
     /// A shard has had this number from an earlier process of this node, or from this one.
@@ -198,6 +271,7 @@ impl OpenCalls {
 
     /// Gives back the memory that calls have left. Returns whether there were very many of them.
     pub(super) fn sweep(&mut self, now: Moment) -> bool {
+        assert!(self.bytes == 0 || !self.slots.is_empty(), "{} bytes are counted for no call", self.bytes);
         self.destinations.sweep();
         self.by_age.iter_mut().for_each(Ring::shrink);
         let is_sparse = self.slots.capacity() > SPARE_SLOTS + 8 * self.len()
@@ -227,10 +301,6 @@ impl IndexMut<usize> for OpenCalls {
 }
 
 impl OpenCall {
-    pub(super) fn connection(&self) -> ConnectionId {
-        self.connection
-    }
-
     #[inline]
     pub(super) fn client(&self) -> usize {
         self.client as usize
@@ -255,7 +325,40 @@ impl OpenCall {
 
     #[inline]
     pub(super) fn seq(&self) -> u64 {
-        self.request().call.seq
+        self.seq
+    }
+
+    #[inline]
+    pub(super) fn sort(&self) -> Sort {
+        self.sort
+    }
+
+    /// The size of its arguments.
+    #[inline]
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    #[inline]
+    pub(super) fn is_query(&self) -> bool {
+        self.nature.has(Nature::QUERY)
+    }
+
+    /// Whether it only asks for the outcome of another call with its id.
+    #[inline]
+    pub(super) fn is_rival(&self) -> bool {
+        self.nature.has(Nature::RIVAL)
+    }
+
+    /// Whether its `ack` covers the call before it. Such a client closes a needless gap itself, which saves remembering most clients.
+    #[inline]
+    pub(super) fn acks_at_once(&self) -> bool {
+        self.nature.has(Nature::ACKS_AT_ONCE)
+    }
+
+    #[inline]
+    fn listing(&self) -> Option<Listing> {
+        (self.whereabouts != Whereabouts::New).then_some(self.listing)
     }
 
     pub(super) fn arrived(&self) -> Moment {
@@ -270,22 +373,24 @@ impl OpenCall {
         &mut self.clock
     }
 
+    #[inline]
     pub(super) fn sent_to(&self) -> Option<ShardId> {
-        self.sent.map(|(shard, _)| shard)
+        (self.whereabouts == Whereabouts::Sent).then_some(self.shard)
     }
 
+    #[inline]
     pub(super) fn sent_at(&self) -> Option<Moment> {
-        self.sent.map(|(_, at)| at)
+        self.sent_to().map(|_| self.sent_at)
     }
 
     /// Whether `id` names its latest sending, and that has not been given up.
     pub(super) fn awaits(&self, id: RequestId) -> bool {
-        self.sent.is_some() && self.last_id == id
+        self.sent_to().is_some() && self.last_id == id
     }
 
     /// Whether it may go to `shard` while `before` is open. The shard can keep the order only of calls that it has.
     pub(super) fn may_follow(&self, before: &Self, shard: ShardId) -> bool {
-        !self.was_out_of_order && before.sent_to() == Some(shard) && (self.is_query || !before.is_query)
+        !self.was_out_of_order && before.sent_to() == Some(shard) && (self.is_query() || !before.is_query())
     }
 
     pub(super) fn was_out_of_order(&self) -> bool {
@@ -299,17 +404,16 @@ impl OpenCall {
 
     /// Whether it is certain that no shard has applied it, or will unless it is sent again.
     pub(super) fn is_untaken(&self) -> bool {
-        self.sent.is_none() && !self.is_in_doubt
+        self.sent_to().is_none() && !self.is_in_doubt
     }
 
     /// Whether a shard may have applied it, or may yet, though the last sending `is_answered` with an error.
     pub(super) fn is_in_doubt(&self, is_answered: bool) -> bool {
-        self.is_in_doubt || (self.sent.is_some() && !is_answered)
+        self.is_in_doubt || (self.sent_to().is_some() && !is_answered)
     }
 
     /// The shard has declined the last sending, or has not taken it in since it `may_be_repeated`.
-    pub(super) fn note_turned_away(&mut self, timing: &Timing, may_be_repeated: bool) {
-        self.note_back(timing);
+    pub(super) fn note_turned_away(&mut self, may_be_repeated: bool) {
         self.is_in_doubt |= may_be_repeated;
     }
 
@@ -317,51 +421,35 @@ impl OpenCall {
         self.duplicates += 1;
     }
 
-    pub(super) fn note_redirect(&mut self, timing: &Timing) {
-        self.note_back(timing);
+    pub(super) fn note_redirect(&mut self) {
         self.hops = self.hops.saturating_add(1);
     }
 
-    pub(super) fn note_denial(&mut self, timing: &Timing, denial: Box<CallError>) {
-        self.note_back(timing);
+    pub(super) fn note_denial(&mut self, denial: Box<CallError>) {
         Rc::make_mut(&mut self.request).purpose = Purpose::Denied(denial);
     }
 
-    pub(super) fn note_out_of_order(&mut self, timing: &Timing) {
-        self.note_back(timing);
+    pub(super) fn note_out_of_order(&mut self) {
         self.was_out_of_order = true;
     }
 
     /// The last sending has come back without an outcome.
-    pub(super) fn note_back(&mut self, timing: &Timing) {
-        self.sent = None;
-        self.clock.note_turned_back(timing);
+    pub(super) fn note_back(&mut self, timing: &Timing, times: &CallTimes) {
+        assert!(self.whereabouts == Whereabouts::Sent, "only what has been sent comes back");
+        self.whereabouts = Whereabouts::Back;
+        self.clock.note_turned_back(timing, times);
     }
 
-    #[inline]
-    fn send(
-        &mut self,
-        uplink: &mut Uplink<'_>,
-        shard: ShardId,
-        after: Option<Predecessor>,
-        id: RequestId,
-        serial: u64,
-    ) {
-        assert!(self.sent.is_none(), "a call has one sending at a time");
-        let request = Rc::make_mut(&mut self.request);
-        assert!(after.as_ref().is_none_or(|before| before.seq < request.call.seq), "a call follows an earlier one");
-        // An admin operation has nobody to give it up.
-        self.is_in_doubt |= !request.purpose.is_event();
-        (request.id, self.last_id) = (id, id);
-        request.after = after;
-        self.clock.note_sent(uplink.timing());
-        uplink.send_request(shard, &mut self.request, Some(serial).filter(|_| !self.is_in_doubt));
-        self.sent = Some((shard, uplink.now()));
+    /// The query before this one is sent again, so the last sending counts no more.
+    pub(super) fn note_superseded(&mut self, timing: &Timing) {
+        self.whereabouts = Whereabouts::Back;
+        self.clock.note_superseded(timing);
     }
 
     /// Whatever `cause` the caller sees, a shard that has been silent for most of the wait has no leader in reach.
     pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Cause) {
-        if let Some((shard, sent)) = self.sent.take() {
+        if let Some((shard, sent)) = self.sent_to().zip(self.sent_at()) {
+            self.whereabouts = Whereabouts::Back;
             // Of a call that is not in doubt yet, only a sending that was dropped for want of a leader has no number.
             self.is_in_doubt |= self.request.number.is_some();
             let is_silent = uplink.silent_for(shard) >= (uplink.now() - sent) / 2;
@@ -370,28 +458,13 @@ impl OpenCall {
         }
     }
 
-    /// Replies to the call, and to each of its duplicates.
-    #[inline]
-    pub(super) fn answer(
-        self,
-        timing: &Timing,
-        times: &mut CallTimes,
-        clients: &mut ClientOutbox,
-        outcome: Outcome,
-        (via, lane): (Option<CompactString>, Option<u8>),
-        window: Option<NonZeroU32>,
-    ) {
-        let request = self.request;
-        let reply = Reply {
-            client: request.call.client.clone(),
-            seq: request.call.seq,
-            outcome,
-            via,
-            lane,
-            stages: None,
-            window,
-        };
-        times.note_reply(timing, clients.len(), request, self.clock);
-        clients.reply(self.connection, reply, self.duplicates);
+    /// The call has its reply, at `place` among the turn's messages.
+    #[inline(always)]
+    pub(super) fn end(self, timing: &Timing, times: &mut CallTimes, place: usize) {
+        if self.sort == Sort::Event {
+            times.note_reply(timing, place, (self.request, self.nature.has(Nature::REUSABLE)), self.clock);
+        }
     }
 }
+
+const _: () = assert!(size_of::<Option<OpenCall>>() <= 128, "an open call takes two lines of memory");

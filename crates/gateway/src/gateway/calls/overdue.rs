@@ -55,7 +55,7 @@ impl Calls {
                 self.give_up(uplink, clients, slot, "this node can't reach a leader among the context's replicas", via);
             }
         }
-        if !self.open.destinations[number].sendings.is_empty() {
+        if self.open.destinations[number].sendings.trim().is_some() {
             uplink.keep_searching(shard);
         }
         self.open.destinations[number].outage = Some(outage);

@@ -19,7 +19,7 @@ pub(super) const MAX_CALLS: usize = 16_384;
 #[derive(Default)]
 pub(super) struct ClientPipeline {
     /// From `first` on, the open calls by `seq`, with each one's slot. They mostly end in order, and so are seldom moved.
-    calls: SmallVec<[(u64, usize); 4]>,
+    calls: SmallVec<[(u64, usize); 2]>,
     first: usize,
     /// The highest call that has been answered `ok` or `rejected`.
     latest_outcome: u64,
@@ -65,7 +65,7 @@ struct Setbacks {
 impl ClientPipeline {
     #[inline]
     fn calls(&self) -> &[(u64, usize)] {
-        &self.calls[self.first..]
+        &self.calls.as_slice()[self.first..]
     }
 
     #[inline]
@@ -76,7 +76,13 @@ impl ClientPipeline {
     /// Whether it can be forgotten.
     #[inline]
     pub(super) fn is_idle(&self) -> bool {
-        self.calls().is_empty() && self.gaps() == 0
+        self.first == self.calls.len() && self.gaps() == 0
+    }
+
+    /// Whether the call `seq` comes after all the client's others, none of which has failed.
+    #[inline]
+    pub(super) fn takes_as_next(&self, seq: u64) -> bool {
+        self.setbacks.is_none() && self.calls().last().is_none_or(|&(last, _)| last < seq)
     }
 
     #[inline]
@@ -195,23 +201,25 @@ impl ClientPipeline {
         self.calls().get(self.position(seq)).filter(|&&(other, _)| other == seq).map(|&(_, slot)| slot)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn insert(&mut self, seq: u64, slot: usize) {
+        if self.first > 0 && self.calls.len() == self.calls.capacity() && 4 * self.first >= self.calls.len() {
+            self.calls.drain(..std::mem::take(&mut self.first));
+        }
+        if self.takes_as_next(seq) { self.calls.push((seq, slot)) } else { self.insert_anywhere(seq, slot) }
+    }
+
+    fn insert_anywhere(&mut self, seq: u64, slot: usize) {
         assert!(!self.has_gap_before(seq), "call {seq} would pass a gap");
         let at = self.position(seq);
         assert!(self.calls().get(at).is_none_or(|&(next, _)| next > seq), "call {seq} is open already");
-        if self.calls.len() == self.calls.capacity() && 4 * self.first >= self.calls.len() {
-            self.calls.drain(..std::mem::take(&mut self.first));
-        }
         self.calls.insert(self.first + at, (seq, slot));
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn remove(&mut self, seq: u64, slot: usize) {
-        let at = self.position(seq);
-        assert_eq!(self.calls()[at], (seq, slot), "the pipeline and the table disagree");
-        if at > 0 {
-            self.calls[self.first..].copy_within(..at, 1);
+        if self.calls.as_slice().get(self.first) != Some(&(seq, slot)) {
+            self.bring_to_front(seq, slot);
         }
         self.first += 1;
         if let Some(setbacks) = &mut self.setbacks {
@@ -219,8 +227,19 @@ impl ClientPipeline {
         }
     }
 
-    /// Sends the calls from `seq` on, and those that were held back, as far as they are unsent and may leave.
+    fn bring_to_front(&mut self, seq: u64, slot: usize) {
+        let at = self.position(seq);
+        assert_eq!(self.calls()[at], (seq, slot), "the pipeline and the table disagree");
+        self.calls[self.first..][..=at].rotate_right(1);
+    }
+
+    /// Whether it has just one call, and no setback. Nothing then holds that call back as it comes.
     #[inline]
+    pub(super) fn has_lone_call(&self) -> bool {
+        self.calls().len() == 1 && self.setbacks.is_none()
+    }
+
+    /// Sends the calls from `seq` on, and those that were held back, as far as they are unsent and may leave.
     pub(super) fn send_from(&mut self, seq: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
         let held = self.held.take();
         // The first call may have come back behind a refusal that has been acknowledged since.
@@ -278,36 +297,40 @@ impl ClientPipeline {
                 }
                 let its_home = before.request().home();
                 let home = (its_home != home).then(|| its_home.clone());
-                after = Some(Predecessor { seq: its_seq, home, is_query: before.is_query });
+                after = Some(Predecessor { seq: its_seq, home, is_query: before.is_query() });
             }
             // Its time here could run out while the shard has it. It would then be in doubt, and could never be given up.
-            if let Some(pause) = windows.pause_for_late_call(shard, home.as_str(), uplink.now() - call.arrived())
+            if let Some(pause) = windows.pause_for_late_call(shard, home.as_str(), uplink.now(), call.arrived())
                 && call.is_untaken()
                 && call.request().purpose.is_event()
             {
                 return self.note_declined(seq, uplink.now() + pause);
             }
-            if call.is_query {
+            if call.is_query() {
                 for &(_, later) in &self.calls()[at + 1..] {
-                    if !open[later].is_query || open[later].sent_to().is_none() {
+                    if !open[later].is_query() || open[later].sent_to().is_none() {
                         break;
                     }
-                    open[later].note_back(uplink.timing());
+                    open[later].note_superseded(uplink.timing());
                 }
             }
-            open.send(uplink, slot, shard, after);
+            let way = open.way_to(uplink, shard, open[slot].sort());
+            open.send(uplink, slot, &way, after);
         }
     }
 
     /// Whether the open call before the call `seq` is a query.
     pub(super) fn has_query_before(&self, seq: u64, open: &OpenCalls) -> bool {
-        self.calls()[..self.position(seq)].last().is_some_and(|&(_, slot)| open[slot].is_query)
+        self.calls()[..self.position(seq)].last().is_some_and(|&(_, slot)| open[slot].is_query())
     }
 
     /// The slots of the calls that may be sent once the first has ended: the second, and the one that is held back.
     #[inline]
     pub(super) fn next_slots(&self) -> (Option<usize>, Option<usize>) {
-        (self.calls().get(1).map(|&(_, slot)| slot), self.held.and_then(|held| self.slot_of(held)))
+        (
+            self.calls.as_slice().get(self.first.wrapping_add(1)).map(|&(_, slot)| slot),
+            self.held.and_then(|held| self.slot_of(held)),
+        )
     }
 
     #[inline]

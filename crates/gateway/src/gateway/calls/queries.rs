@@ -13,7 +13,16 @@ use serde_json::Value;
 
 /// The kinds that have a query of each name.
 #[derive(Default)]
-pub(in crate::gateway) struct Queries(HashMap<String, Vec<String>>);
+pub(in crate::gateway) struct Queries {
+    kinds: HashMap<String, Vec<String>>,
+    /// Has the [`bit_of`] each name, which spares most calls the hash.
+    bits: u64,
+}
+
+#[inline]
+fn bit_of(name: &str) -> u64 {
+    1 << ((name.len() + usize::from(name.bytes().next().unwrap_or(0)) * 5) % 64)
+}
 
 impl Queries {
     /// Those of the application with this [schema](loom_engine::Application::schema).
@@ -22,16 +31,18 @@ impl Queries {
         for (kind, context) in schema["contexts"].as_object().into_iter().flatten() {
             let kind = if schema["root"] == *kind { ROOT } else { kind };
             for (name, _) in context["events"].as_object().into_iter().flatten().filter(|it| it.1["query"] == true) {
-                queries.0.entry(name.clone()).or_default().push(kind.into());
+                queries.kinds.entry(name.clone()).or_default().push(kind.into());
+                queries.bits |= bit_of(name);
             }
         }
         queries
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn contains(&self, call: &Call) -> bool {
         let is_its_kind = |kind: &String| kind == call.to.last().map_or(ROOT, |(kind, _)| kind);
         matches!(call.event.as_str(), facts::READ | visit::STATE)
-            || self.0.get(call.event.as_str()).is_some_and(|kinds| kinds.iter().any(is_its_kind))
+            || (self.bits & bit_of(&call.event) != 0
+                && self.kinds.get(call.event.as_str()).is_some_and(|kinds| kinds.iter().any(is_its_kind)))
     }
 }

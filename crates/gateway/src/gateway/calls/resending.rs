@@ -56,6 +56,7 @@ impl Calls {
     /// Takes the suspected sendings for lost, if the leader has spoken since the last of them was answered.
     pub(super) fn review_suspicion(&mut self, uplink: &Uplink<'_>, number: usize) {
         let destination = &mut self.open.destinations[number];
+        destination.sendings.trim();
         let (silence, start) = (uplink.silent_for(destination.shard), destination.sendings.places().start);
         let patience = self.slowest_answer.min(self.timeouts.queue_limit()).max(LOOK_EVERY);
         let is_settled = |it: &mut Suspicion| it.end <= start || uplink.now() - it.since >= silence + patience;

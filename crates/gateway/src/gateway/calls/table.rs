@@ -13,6 +13,7 @@ use super::pipeline::ClientPipeline;
 use super::request_id;
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ADMIN;
+use crate::gateway::windows::{Flow, Flows};
 
 /// A connection with more blocked clients than this is closed. One with more remembered clients has them forgotten.
 const MAX_CLIENTS: usize = request_id::SLOTS;
@@ -26,6 +27,8 @@ const GAP_BYTES: usize = 24;
 pub(super) struct Table {
     /// The slots of the connections that have not closed.
     by_id: HashMap<ConnectionId, usize>,
+    /// The entry that was last used. Calls come by frames.
+    latest: Option<(ConnectionId, usize)>,
     connections: Slots<Connection>,
     clients: Slots<Client>,
 }
@@ -35,6 +38,8 @@ pub(super) struct Connection {
     pub(super) id: ConnectionId,
     clients: loom_pages::Index,
     pub(super) load: Load,
+    /// Absent if it has closed, or is the node itself.
+    pub(super) flow: Option<Flow>,
     /// How many of its clients have gaps, and how many gaps those are.
     blocked: usize,
     gaps: usize,
@@ -54,19 +59,22 @@ pub(super) struct Load {
 }
 
 /// One client on one connection, whose subject and role never change. It has an open call, a gap, or something `answered`.
+#[repr(align(64))]
 pub(super) struct Client {
     pub(super) name: CompactString,
     hash: KeyHash,
     connection: u32,
     pub(super) pipeline: ClientPipeline,
     /// Its part of [`Connection::gaps`].
-    counted_gaps: usize,
+    counted_gaps: u32,
     /// How far its calls have been answered, as an `ack` would say, or zero.
     ///
     /// A duplicate may cross the answer to its call, and then be refused. If that left a gap, a client that sends no `ack`
     /// would be stuck for good, since it never sends an answered call again.
     answered: u64,
 }
+
+const _: () = assert!(size_of::<Option<Client>>() <= 128, "a client takes two lines of memory");
 
 impl Client {
     pub(super) fn has_had_answer(&self, seq: u64) -> bool {
@@ -106,18 +114,34 @@ impl Table {
     /// The slot of the connection, which its first call opens.
     #[inline]
     pub(super) fn open_connection(&mut self, id: ConnectionId) -> usize {
-        *self.by_id.entry(id).or_insert_with(|| {
-            let (clients, load) = (loom_pages::Index::default(), Load::default());
+        match self.latest {
+            Some((latest, slot)) if latest == id => slot,
+            _ => self.turn_to(id),
+        }
+    }
+
+    fn turn_to(&mut self, id: ConnectionId) -> usize {
+        let slot = *self.by_id.entry(id).or_insert_with(|| {
+            let (clients, load, flow) =
+                (loom_pages::Index::default(), Load::default(), (id != ADMIN).then(Flow::default));
             self.connections.insert(Connection {
                 id,
                 clients,
                 load,
+                flow,
                 blocked: 0,
                 gaps: 0,
                 remembered: 0,
                 is_closed: false,
             })
-        })
+        });
+        self.latest = Some((id, slot));
+        slot
+    }
+
+    fn take_slot(&mut self, id: ConnectionId) -> Option<usize> {
+        self.latest = None;
+        self.by_id.remove(&id)
     }
 
     /// Starts to fetch what is needed to find a client by its hash, or to add one.
@@ -135,7 +159,7 @@ impl Table {
     /// The slot of a client that has this hash, and so very probably is the one sought.
     #[inline]
     pub(super) fn likely_client(&self, connection: usize, hash: KeyHash) -> Option<usize> {
-        self.connections[connection].clients.places(hash).next()
+        self.connections[connection].clients.find(hash, |_| true)
     }
 
     #[inline]
@@ -144,23 +168,19 @@ impl Table {
     }
 
     /// The slot of the client whose name has this keyed hash. It is added if it is new.
-    #[inline]
+    #[inline(always)]
     pub(super) fn open_client(&mut self, connection: usize, name: &CompactString, hash: KeyHash) -> usize {
-        if let Some(slot) =
-            self.connections[connection].clients.places(hash).find(|&slot| self.clients[slot].name == *name)
-        {
-            return slot;
-        }
-        self.add_client(connection, name.clone(), hash)
+        let known = self.connections[connection].clients.find(hash, |slot| self.clients[slot].name == *name);
+        known.unwrap_or_else(|| self.add_client(connection, name.clone(), hash))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn add_client(&mut self, connection: usize, name: CompactString, hash: KeyHash) -> usize {
         let (connection, pipeline) = (connection as u32, ClientPipeline::default());
         self.insert(Client { name, hash, connection, pipeline, counted_gaps: 0, answered: 0 })
     }
 
-    #[inline]
+    #[inline(always)]
     fn insert(&mut self, client: Client) -> usize {
         let (connection, hash) = (&mut self.connections[client.connection as usize], client.hash);
         let slot = self.clients.insert(client);
@@ -192,39 +212,49 @@ impl Table {
     }
 
     /// Charges the client's gaps to its connection.
-    #[inline]
+    #[inline(always)]
     pub(super) fn count_gaps(&mut self, slot: usize) {
         let client = &mut self.clients[slot];
         let gaps = client.pipeline.gaps();
-        if gaps != client.counted_gaps {
+        let counted = client.counted_gaps as usize;
+        if gaps != counted {
             let connection = &mut self.connections[client.connection as usize];
-            connection.gaps = connection.gaps + gaps - client.counted_gaps;
-            connection.blocked = connection.blocked + usize::from(gaps > 0) - usize::from(client.counted_gaps > 0);
-            client.counted_gaps = gaps;
+            connection.gaps = connection.gaps + gaps - counted;
+            connection.blocked = connection.blocked + usize::from(gaps > 0) - usize::from(counted > 0);
+            client.counted_gaps = gaps as u32;
         }
     }
 
     /// Brings the client's connection up to date, and forgets both if nothing is left of them.
-    #[inline]
+    #[inline(always)]
     pub(super) fn settle(&mut self, slot: usize) {
         self.count_gaps(slot);
         let client = &mut self.clients[slot];
-        if !client.pipeline.is_idle() {
-            return;
+        if client.pipeline.is_idle() {
+            self.retire(slot);
         }
+    }
+
+    #[inline]
+    fn retire(&mut self, slot: usize) {
+        let client = &mut self.clients[slot];
         if client.answered > 0 {
             client.pipeline = ClientPipeline::default();
             return;
         }
         let (hash, its_connection) = (client.hash, client.connection as usize);
         self.clients.remove(slot);
-        self.connections[its_connection].clients.remove(hash, slot);
-        self.remove_if_ended(its_connection);
+        let connection = &mut self.connections[its_connection];
+        connection.clients.remove(hash, slot);
+        if connection.is_closed {
+            self.remove_if_ended(its_connection);
+        }
     }
 
-    #[inline]
+    /// The connection in this slot has closed.
+    #[cold]
     fn remove_if_ended(&mut self, slot: usize) {
-        if self.connections[slot].is_closed && self.connections[slot].load.calls == 0 {
+        if self.connections[slot].load.calls == 0 {
             let Connection { clients, load, gaps, remembered, .. } = self.connections.remove(slot);
             assert!(clients.all_places().next().is_none(), "a closed connection's clients end with their calls");
             assert!(load == Load::default() && gaps + remembered == 0, "a connection without clients counts nothing");
@@ -243,27 +273,28 @@ impl Table {
 
     /// The connection's open calls run their course, unheard.
     pub(super) fn close(&mut self, id: ConnectionId) {
-        let Some(connection) = self.by_id.remove(&id) else { return };
+        let Some(connection) = self.take_slot(id) else { return };
         for slot in self.clients_of(connection) {
             self.clients[slot].pipeline.close();
             self.forget_answers(slot, u64::MAX);
             self.settle(slot);
         }
-        self.connections[connection].is_closed = true;
+        (self.connections[connection].is_closed, self.connections[connection].flow) = (true, None);
         self.remove_if_ended(connection);
     }
 
-    /// Removes a connection that has no open call, and returns its clients.
-    pub(super) fn release(&mut self, id: ConnectionId) -> Vec<Client> {
-        let Some(slot) = self.by_id.remove(&id) else { return Vec::new() };
+    /// Removes a connection that has no open call, and returns what was kept for it.
+    pub(super) fn release(&mut self, id: ConnectionId) -> (Vec<Client>, Option<Flow>) {
+        let Some(slot) = self.take_slot(id) else { return Default::default() };
         let connection = self.connections.remove(slot);
         assert_eq!(connection.load, Load::default(), "a connection leaves with open calls");
-        connection.clients.all_places().map(|slot| self.clients.remove(slot)).collect()
+        (connection.clients.all_places().map(|slot| self.clients.remove(slot)).collect(), connection.flow)
     }
 
-    pub(super) fn adopt(&mut self, id: ConnectionId, clients: Vec<Client>) {
+    pub(super) fn adopt(&mut self, id: ConnectionId, clients: Vec<Client>, flow: Flow) {
         assert!(!self.by_id.contains_key(&id), "a connection is adopted under an id that is in use");
         let connection = self.open_connection(id);
+        self.connections[connection].flow = Some(flow);
         for client in clients {
             self.connections[connection].remembered += usize::from(client.answered > 0);
             let slot = self.insert(Client { connection: connection as u32, counted_gaps: 0, ..client });
@@ -286,6 +317,12 @@ impl Table {
     #[cfg(test)]
     pub(super) fn is_empty(&self) -> bool {
         self.clients.is_empty() && self.connections.is_empty() && self.by_id.is_empty()
+    }
+}
+
+impl Flows for Table {
+    fn flow_of(&mut self, connection: ConnectionId) -> Option<&mut Flow> {
+        self.connections[*self.by_id.get(&connection)?].flow.as_mut()
     }
 }
 

@@ -7,6 +7,7 @@ use loom_units::Random;
 use super::open::MAX_OPEN;
 use super::*;
 use crate::gateway::fixture::{FakeLane, SHARD};
+use crate::gateway::windows::Flows;
 use crate::network::router::Change;
 
 mod outages;
@@ -235,7 +236,7 @@ fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
             request.call.ack = seq - 1;
             bench.take(request);
         };
-        while bench.calls.windows.may_read_on(bench.now, CONNECTION) {
+        while bench.calls.may_read_on(bench.now, CONNECTION) {
             seq += 1;
             next(bench, seq);
             assert!(bench.calls.len() == 0 && seq < 10_000);
@@ -251,8 +252,9 @@ fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
 #[test]
 fn a_connection_that_is_left_unread_keeps_hearing_from_its_node() {
     with_gateway(|bench| {
-        while bench.calls.windows.may_read_on(at_ms(240), CONNECTION) {
-            bench.calls.windows.note_refusal(at_ms(0), CONNECTION);
+        bench.calls.table.open_connection(CONNECTION);
+        while bench.calls.may_read_on(at_ms(240), CONNECTION) {
+            bench.calls.windows.note_refusal(at_ms(0), CONNECTION, &mut bench.calls.table);
         }
         let mut heard_ms = 0;
         for ms in (25..240).step_by(25) {
@@ -316,7 +318,7 @@ fn a_crowd_gets_a_window_for_its_connection_unless_it_floods_only_one_unit() {
                 windows.last()
             };
             let window = windows_at(bench, 25);
-            assert_eq!(bench.calls.windows.may_read_on(bench.now, CONNECTION), is_one_unit);
+            assert_eq!(bench.calls.may_read_on(bench.now, CONNECTION), is_one_unit);
             if is_one_unit {
                 return assert!(window.is_none_or(|window| window > 4000), "{window:?}");
             }
@@ -763,15 +765,17 @@ fn a_call_that_is_left_waiting_far_ahead_lends_its_age_to_no_new_one() {
 fn a_guest_narrows_no_connection_that_it_shares() {
     for (is_guest, is_shared, narrows) in [(false, true, true), (true, false, true), (true, true, false)] {
         with_gateway(|bench| {
-            let (windows, clients) = (&mut bench.calls.windows, &mut bench.clients);
+            let (windows, table, clients) = (&mut bench.calls.windows, &mut bench.calls.table, &mut bench.clients);
+            table.open_connection(CONNECTION);
+            let flow = table.flow_of(CONNECTION).unwrap();
             let allowances = Allowances { shard: Allowance::NARROWEST, units: Vec::new(), is_guest };
             windows.handle_allowances(at_ms(0), SHARD, allowances);
-            (0..200).for_each(|client| windows.note_call(at_ms(0), CONNECTION, loom_units::table_hash(&[client])));
+            (0..200).for_each(|client| flow.note_call(at_ms(0), loom_units::table_hash(&[client])));
             for shard in [SHARD; 20].into_iter().chain(is_shared.then_some(ShardId(SHARD.0 + 1))) {
-                windows.note_reply(at_ms(0), clients, CONNECTION, Some((shard, "/")));
+                windows.note_reply(at_ms(0), clients, (CONNECTION, flow), Some(shard), || "/");
             }
             // The other shard has no reply in the later reviews.
-            (1..4).for_each(|review| _ = windows.poll(at_ms(25 * review), clients));
+            (1..4).for_each(|review| _ = windows.poll(at_ms(25 * review), clients, table));
             let is_told = clients.take_messages().iter().any(|(_, message)| matches!(message, NodeMessage::Window(_)));
             assert_eq!(is_told, narrows, "guest: {is_guest}, shared: {is_shared}");
         });
