@@ -80,7 +80,7 @@ fn next_step(error: &Error) -> Option<String> {
             "A backup is restored only where there is nothing. Delete that, or start a new cluster."
         }
         (_, Some("unsettled")) => "Nothing was changed. Try again; `loom waits` shows what is in the way.",
-        (_, Some("unknown_layout")) => "Restore it with the release that made it, or a later one.",
+        (_, Some("unknown_layout")) => "Use the `loom` command of the nodes' own release.",
         (_, Some("snapshot_lost")) => "Nodes kept failing. Try again when `loom status` is steady.",
         (_, Some("no_such_endpoint")) => "The node may be older than this command.",
         _ => return None,

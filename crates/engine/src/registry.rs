@@ -78,7 +78,7 @@ impl RegistryTable<'_> {
 
     /// A row was read that makes no sense.
     pub fn note_damage(&mut self) {
-        self.core.state.damaged = true;
+        self.core.state.log.damage.note("a row of the registry");
     }
 
     /// Whether the open batch and the disks can take more rows.

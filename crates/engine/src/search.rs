@@ -79,13 +79,14 @@ impl Search {
     /// False if the page is on its way from the disk, or an event that has not been resolved here may be bringing the context.
     fn examine(&mut self, state: &mut State, path: &Path, loads: &mut u8) -> bool {
         let Ok(slot) = state.open_or_load(path, loads) else { return false };
-        let Some(Page { cells, locks, .. }) = slot.map(|slot| &state.pages[slot]) else { return true };
+        let Some(slot) = slot else { return true };
+        let (cells, locks) = (state.records(slot), &state.pages[slot].locks);
         self.is_doubtful |= cells.get(FORWARDING).is_some();
         if cells.get(EXISTS).is_none() {
             return locks.is_empty();
         }
         let sighting =
-            Sighting { identity: identity_of(cells), leg: Journey::so_far(cells).map(|journey| journey.leg) };
+            Sighting { identity: identity_of(&cells), leg: Journey::so_far(cells).map(|journey| journey.leg) };
         self.found.insert(path.clone(), sighting);
         true
     }

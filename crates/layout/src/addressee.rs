@@ -3,13 +3,9 @@
 //! Whatever outlasts an event and is for one context carries an [`Addressee`]. Loom's own work knows the context's id. A handler
 //! that sends a follow-up knows only an address, so that follow-up is for the context that had the address when it was sent.
 
-use loom_pages::Cells;
-use loom_protocol::Path;
 use loom_units::{ShardId, stable_hash};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-
-use crate::layout::{EXISTS, JOURNEY, decode, identity_of};
 
 /// A follow-up that another shard has dated so little after a deletion may have been sent before it.
 pub const DOUBT_MS: u64 = 100;
@@ -34,8 +30,6 @@ pub enum Addressee {
     AsOf(Box<Postmark>),
     /// The one with this [id](Journey::id), which has changed owner at least so often.
     Context(Journey),
-    /// The same as [`Self::AsOf`]. Only earlier releases wrote it.
-    Remembered(Box<Postmark>),
     /// Like [`Self::AsOf`], from a backup that was restored at this Unix ms. A backup has no trace of deleted contexts, so it is
     /// for none that has come to the address since.
     Restored(Box<Postmark>, u64),
@@ -46,7 +40,7 @@ pub enum Addressee {
 }
 
 impl Addressee {
-    /// The context with this id. What an earlier release stored has none, but is older than every succession that is recorded.
+    /// The context with this id. Work that has none is older than every succession that is recorded.
     #[inline]
     pub fn of(id: Option<u64>) -> Self {
         id.map_or_else(|| Self::AsOf(Box::default()), |id| Self::Context(Journey { id, leg: 0 }))
@@ -56,11 +50,7 @@ impl Addressee {
     #[inline]
     pub fn postmark(&self) -> Option<&Postmark> {
         match self {
-            Self::AsOf(sent)
-            | Self::Remembered(sent)
-            | Self::Restored(sent, _)
-            | Self::Vouched(sent, _)
-            | Self::Forgotten(sent) => Some(sent),
+            Self::AsOf(sent) | Self::Restored(sent, _) | Self::Vouched(sent, _) | Self::Forgotten(sent) => Some(sent),
             Self::Whoever | Self::Context(_) => None,
         }
     }
@@ -72,14 +62,6 @@ impl Addressee {
                 Self::Restored(Box::new(sent.clone()), unix_ms)
             }
             _ => self,
-        }
-    }
-
-    /// The same, for work that has come out of a backup. Unless it says when, any context at its address may have come since.
-    pub fn out_of_a_backup(self) -> Self {
-        match self {
-            Self::AsOf(sent) | Self::Remembered(sent) | Self::Vouched(sent, _) => Self::Forgotten(sent),
-            Self::Whoever | Self::Context(_) | Self::Restored(..) | Self::Forgotten(_) => self,
         }
     }
 
@@ -98,7 +80,7 @@ impl From<Journey> for Addressee {
 /// Tells a context from others of its name, and counts its changes of owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Journey {
-    /// The context's identity, unless an earlier release gave it none, or took it to another owner.
+    /// The context's identity, or else a number that stands for it.
     #[serde(with = "postcard::fixint::le")]
     pub id: u64,
     /// A follow-up is redirected only to a later leg, so it can't go round in a circle.
@@ -111,24 +93,6 @@ impl Journey {
 
     pub fn next_leg(self) -> Self {
         Self { leg: self.leg.saturating_add(1), ..self }
-    }
-
-    /// That of the context in `cells`, which are at `path`. None if no context is there.
-    #[inline]
-    pub fn of_resident(cells: &Cells, path: &Path) -> Option<Self> {
-        (cells.get(EXISTS).is_some() || path.is_root()).then(|| {
-            Self::so_far(cells).unwrap_or_else(|| {
-                // One that has no identity is known by its first address, which it has not left yet.
-                let identity = Some(identity_of(cells)).filter(|&identity| identity != 0);
-                Self { id: identity.unwrap_or_else(|| stable_hash(path.as_str().as_bytes())), leg: 0 }
-            })
-        })
-    }
-
-    /// The same, if the context has ever changed owner.
-    #[inline]
-    pub fn so_far(cells: &Cells) -> Option<Self> {
-        decode(cells.get(JOURNEY)?).ok()
     }
 
     /// The client's name for the follow-ups that are after this leg and come from the sender's queue `queue`. Each

@@ -15,7 +15,7 @@ pub struct Departure {
 }
 
 impl Departure {
-    /// The path, if any, then a zero and the identity. An earlier version of Loom wrote only the path.
+    /// The path, if any, then a zero and the identity.
     pub fn encode(&self) -> Vec<u8> {
         [self.moved_to.as_ref().map_or("", Path::as_str).as_bytes(), &[0], &self.identity.to_le_bytes()].concat()
     }

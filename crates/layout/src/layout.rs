@@ -7,12 +7,17 @@
 //! | `PATH/#N`, where N has its top bit set | retry records for which `PATH/` has no room |
 //! | `!…` | the shard's own tables |
 
-use loom_pages::{Cells, ShortKey, Write, writes};
+mod cells;
+
+use loom_pages::{ShortKey, Write, writes};
 use loom_protocol::Path;
-use loom_protocol::backup::Part;
+use loom_units::stable_hash;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+pub(crate) use self::cells::value_checks;
+pub use self::cells::*;
 
 /// The committed pages can't be read. The engine stops, and another replica must lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,10 +31,11 @@ pub const TABLES: &[u8] = b"!";
 pub const SHARD_PAGE: &[u8] = b"!shard";
 /// A cell of that page, beside the totals.
 pub const EXPIRY: &[u8] = b"expiry";
-/// Another, which only earlier releases wrote: the era of the last salvage after which the shard corrected its map. They also
-/// wrote a cell `eras`, which nothing reads.
-pub const SURVEYED_ERA: &[u8] = b"surveyed";
-/// Another: the latest date that a call may have whose retry record an earlier release has put where no schema shows.
+/// Another: the version of the forms of all that the shard stores. It is [`PRESENT_FORM`], or else the shard must be upgraded.
+pub const FORM: &[u8] = b"form";
+/// The only one that an engine reads.
+pub const PRESENT_FORM: u8 = 10;
+/// Another: the latest date that a call may have whose retry record lies where no schema shows.
 pub const LAST_OLD_CALL: &[u8] = b"last old call";
 /// Another, at the root shard: the issuers of tokens.
 pub const ISSUERS: &[u8] = b"issuers";
@@ -46,9 +52,13 @@ pub const KINDS_PAGE: &[u8] = b"!kinds";
 pub const REGISTRY_PAGES: &[u8] = b"!registry";
 pub const RELIANCES_PAGE: &[u8] = b"!reliances";
 pub const SWEEP_PAGE: &[u8] = b"!sweep";
+/// A cell of that page: since when the sweep may have something to forget.
+pub const UNSWEPT: &[u8] = b"unswept";
 /// A cell for each subtree that may have pages which the shard does not own.
 pub const STRAYS_PAGE: &[u8] = b"!strays";
 pub const REVIEW_PAGE: &[u8] = b"!review";
+/// A cell of that page: its [`ReviewedSubtrees`](crate::records::ReviewedSubtrees).
+pub const REVIEWED_SUBTREES: &[u8] = b"subtrees";
 /// A cell for each context whose delayed outputs are free, and did not all fit one batch.
 pub const RELEASES_PAGE: &[u8] = b"!releases";
 /// A cell for each context that may be near a limit.
@@ -61,96 +71,33 @@ pub const DEAD_LETTER_PAGES: &[u8] = b"!dead";
 /// A cell for each context that has tasks.
 pub const TASK_INDEX_PAGE: &[u8] = b"!tasks";
 
-/// The cells of the context itself, which go with it to a new owner. Fields follow with their top bit set.
+/// What the keys of a context's own cells start with, which go with it to a new owner. All others are of its address, and stay.
 pub const STATE: &[u8] = &[0];
-/// Holds the context's [identity](identity_of).
-pub const EXISTS: &[u8] = &[0, 1];
-pub const CHILD: &[u8] = &[0, 2];
-pub const TIMER: &[u8] = &[0, 3];
-pub const TIMER_COUNT: &[u8] = &[0, 4];
-/// Only in a context that has changed owner: its journey, and how often it was itself detached, and not carried by an owner.
-pub const JOURNEY: &[u8] = &[0, 0x10];
-/// Only in a context whose upgrade was due when it was restored: the [`Replay`](crate::replay::Replay) of that.
-pub const REPEATED_UPGRADE: &[u8] = &[0, 0x28];
-pub const TASK: &[u8] = &[0, 0x30];
-pub const TASK_COUNT: &[u8] = &[0, 0x31];
-/// Followed by the digest of a caller: how many of those tasks its events have started.
-pub const TASK_SHARE: &[u8] = &[0, 0x32];
-/// Counts the tasks that a context has started since it last had none. It is cleared with the shares.
-pub const TASKS_STARTED: &[u8] = TASK_SHARE;
-/// Followed by the rest of a field's id: the second order of its entries.
-pub const ORDER: &[u8] = &[0, 0x60];
-
 /// The version of the context's state. It is absent for version 1.
 pub const VERSION_FIELD: FieldId = FieldId::of("$version");
-
-// The cells of the address, which stay when the context is deleted or changes owner.
-/// Only in a backup: the time before which the calls to the address are `expired`.
-pub const EXPIRED_BEFORE: &[u8] = &[Part::EXPIRY_KEY];
-/// Only in a backup: the stretches of time before that from which calls really were forgotten.
-pub const EXPIRED_STRETCHES: &[u8] = &[Part::EXPIRY_KEY, 1];
-/// Only in a backup: the floors that hold for all addresses of the shard.
-pub const SHARD_FLOORS: &[u8] = &[Part::EXPIRY_KEY, 2];
-pub const RECORD_POINTER: &[u8] = &[0x0f];
-pub const CLIENT: &[u8] = &[0x10];
-pub const SENDER: &[u8] = &[0x11];
-/// Only in an old backup.
-pub const SPILLED_IN_LAYOUT_1: &[u8] = &[0x12];
-pub const OUTPUTS: &[u8] = &[0x13];
-pub const DELAYED_OUTPUT: &[u8] = &[0x14];
-/// Only at an address that a backup has brought: the arrival that its [`INCARNATIONS`] had noted.
-pub const RESTORED_ARRIVAL: &[u8] = &[0x1f];
-/// The count of this address's incarnations, and one cell for each recent one's end.
-pub const INCARNATIONS: &[u8] = &[0x20];
-pub const END: &[u8] = &[0x21];
-pub const FOLLOW_UP: &[u8] = &[0x15];
-pub const FOLLOW_UP_COUNT: &[u8] = &[0x16];
-pub const FORWARDING: &[u8] = &[0x17];
+/// The root's field that says which tables it has published.
+pub const MANIFEST: FieldId = FieldId::of("$shared");
+/// Counts the tasks that a context has started since it last had none. It is cleared with the shares.
+pub const TASKS_STARTED: &[u8] = TASK_SHARE;
+/// At `/`, from the founding on: the world's [`Lineage`](loom_protocol::backup::Lineage), for as long as that is known.
+pub const LINEAGE: &[u8] = RESTORED_FROM;
 /// Never stored, only locked: one client's turn to emit here.
 pub const EMIT_LOCK: &[u8] = &[0x18];
 /// Starts the name of a lock on a revision of the shared tables, and of no cell.
 pub const REVISION_LOCK: &[u8] = &[0x1e];
-/// While a restore is under way: timers and follow-ups here must wait, and forwarding addresses don't age.
-pub const DORMANT: &[u8] = &[0x19];
+
 /// A value of [`DORMANT`]: calls and follow-ups to the context here must wait too, and no view shows it.
 pub const CLOSED: &[u8] = &[1];
 /// Another: the same, for a context that has yet to be loaded.
 pub const AWAITED: &[u8] = &[2];
-/// While a restore is under way: the start of a long value, in numbered stretches.
-pub const STAGED: &[u8] = &[0x1a];
-/// At the root of a restore that has not ended: its [`Progress`](loom_protocol::backup::Progress).
-pub const RESTORING: &[u8] = &[0x1b];
-/// Followed by the id of a restore that was resumed, at each of its addresses and owners: its latest run. It stays, since an
-/// earlier run may go on at any time.
-pub const RESUMED: &[u8] = &[0x1c];
-/// At `/`, followed by the root of a restored subtree: the [`Source`](loom_protocol::backup::Source) that it came from.
-pub const RESTORED_FROM: &[u8] = &[0x1d];
-/// At `/`, from the founding on: the world's [`Lineage`](loom_protocol::backup::Lineage), for as long as that is known.
-pub const LINEAGE: &[u8] = &[0x1d];
-/// Followed by the id of a journey.
-pub const EARLIER_FORWARDINGS: &[u8] = &[0x40];
-pub const DEAD_LETTER: &[u8] = &[0x41];
-/// Followed by the number of a dead letter whose retry may do twice what was meant once, since its sender was restored in place.
-pub const DOUBT: &[u8] = &[0x44];
 /// A value of [`DOUBT`]: the restore may have undone the sending too, and nothing tells.
 pub const MAY_BE_UNDONE: &[u8] = &[];
 /// Another: it has, so the letter can only be discarded.
 pub const UNDONE: &[u8] = &[1];
 /// Another: it has not.
 pub const STILL_SENT: &[u8] = &[2];
-pub const DEAD_LETTER_TALLY: &[u8] = &[0x42];
-/// Followed by the digest of a caller: the bytes of the dead letters that its events have left.
-pub const DEAD_LETTER_SHARE: &[u8] = &[0x43];
-/// Followed by a number that falls: when the address passed from one context to another.
-pub const SUCCESSION: &[u8] = &[0x48];
-/// A task whose context was deleted, and the sum of the sizes of those.
-pub const ORPHANED_TASK: &[u8] = &[0x50];
-pub const ORPHANED_TASK_BYTES: &[u8] = &[0x51];
-/// Only at a root that was upgraded while it had no state: a digest of the state that this left.
-pub const PRISTINE: &[u8] = &[0x6e];
 
-/// Tells a context from others of its name, wherever they go. It is 0 for the root, and where an earlier version of Loom
-/// has left the cell empty. Later versions wrote four bytes, and this one writes eight.
+/// Tells a context from others of its name, wherever they go. It has up to eight bytes, and is 0 for the root and where it has none.
 #[inline]
 pub fn identity_of(cells: &loom_pages::Cells) -> u64 {
     cells.get(EXISTS).unwrap_or_default().iter().rev().fold(0, |identity, &byte| identity << 8 | u64::from(byte))
@@ -162,29 +109,9 @@ pub fn is_closed(cells: &loom_pages::Cells) -> bool {
     cells.get(DORMANT).is_some_and(|mark| mark == AWAITED || mark == CLOSED && cells.get(EXISTS).is_some())
 }
 
-/// Whether a cell of a context's page has an entry in the index of timers, or in that of dead letters.
-#[inline]
-pub fn is_indexed(key: &[u8]) -> bool {
-    key.starts_with(TIMER) || key.starts_with(FOLLOW_UP) || key == DEAD_LETTER_TALLY
-}
-
-/// Whether a cell is of a kind that backups leave out, and that a restore therefore rejects.
-pub fn is_never_backed_up(key: &[u8]) -> bool {
-    let kinds = [
-        OUTPUTS,
-        DELAYED_OUTPUT,
-        INCARNATIONS,
-        END,
-        DORMANT,
-        STAGED,
-        RESTORING,
-        RESUMED,
-        RESTORED_FROM,
-        RECORD_POINTER,
-        PRISTINE,
-        DEAD_LETTER_SHARE,
-    ];
-    kinds.iter().any(|prefix| key.starts_with(prefix))
+/// What one of the root's cells adds to its [`PRISTINE`] digest.
+pub fn digest_of_cell(key: &[u8], value: &[u8]) -> u64 {
+    stable_hash(&[key, &stable_hash(value).to_le_bytes()].concat())
 }
 
 /// Names a field within its context. Its bytes are a zero and three of a hash, the first with its top bit set.
@@ -310,7 +237,7 @@ pub fn parse_page_key(key: &[u8]) -> Option<(Path, Option<u64>)> {
     Some((if path.is_empty() { Path::root() } else { path.parse().ok()? }, chunk))
 }
 
-/// The engine's own values are postcard. A change to one of their types is a new disk format.
+/// The engine's own values are postcard. One that may ever change is a [`Record`](crate::records::Record).
 pub fn encode(value: &impl Serialize) -> SmallVec<[u8; 192]> {
     let mut bytes = [0; 192];
     match postcard::to_slice(value, &mut bytes).map(|encoded| encoded.len()) {
@@ -362,38 +289,6 @@ pub fn write_counter(value: i128) -> CounterCell {
     };
     assert!(is_written, "there is room for the longest sum");
     CounterCell { length: COUNTER_BYTES - rest.len(), bytes }
-}
-
-/// What a [`DEAD_LETTER_TALLY`] cell holds: the sums over one address's dead letters.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct DeadLetterTally {
-    pub count: u64,
-    pub bytes: usize,
-}
-
-impl DeadLetterTally {
-    pub fn from_cell(cell: Option<&[u8]>) -> Self {
-        cell.and_then(|cell| decode(cell).ok()).unwrap_or_default()
-    }
-
-    /// The tally of a page once its dead letter `key` has been stored or removed. None if no letter is left.
-    pub fn after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]>) -> Option<Self> {
-        let mut tally = Self::from_cell(cells.get(DEAD_LETTER_TALLY));
-        if let Some(replaced) = cells.get(key) {
-            tally.count = tally.count.saturating_sub(1);
-            tally.bytes = tally.bytes.saturating_sub(key.len() + replaced.len());
-        }
-        if let Some(stored) = stored {
-            tally.count += 1;
-            tally.bytes += key.len() + stored.len();
-        }
-        Some(tally).filter(|tally| tally.count > 0)
-    }
-
-    /// Whether one page could hold so much. A backup with a larger tally is forged.
-    pub fn is_possible(self) -> bool {
-        self.count < 1 << 32 && self.bytes < 1 << 48
-    }
 }
 
 /// The cells that a run of writes puts.

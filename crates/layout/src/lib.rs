@@ -1,8 +1,10 @@
-//! What an engine shares with those who read its pages or talk to it: the keys of cells, small stored values, and messages.
+//! What an engine shares with those who read its pages or talk to it: the keys of cells, stored values, and messages.
 //!
 //! | module | has |
 //! | --- | --- |
-//! | [`layout`] | the keys of pages and cells |
+//! | [`layout`] | the keys of pages, and the table of the kinds of cell |
+//! | [`records`] | the values of those cells, each with its version |
+//! | [`fragment`] | how a backup holds cells |
 //! | [`limits`] | the bounds that applications meet |
 //! | [`routes`] | which shard owns a path |
 //! | [`addressee`], [`departure`] | which context is meant at an address, and where one has gone |
@@ -19,6 +21,7 @@ pub mod departure;
 #[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]
 pub mod expiry;
 pub mod fact;
+pub mod fragment;
 #[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]
 pub mod layout;
 pub mod lifetime;
@@ -27,6 +30,8 @@ pub mod limits;
 pub mod message;
 #[cfg(feature = "planted")]
 pub mod planted;
+#[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]
+pub mod records;
 pub mod replay;
 pub mod routes;
 #[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]

@@ -3,6 +3,8 @@
 //! A backup [`OPEN`]s a snapshot at a subtree's root, and [`Read`]s each shard's share from any of its replicas. A restore
 //! [`CHECK`]s the cluster and [`VET`]s every part before it changes anything. It then [`IMPORT`]s every part, has each
 //! owner [`ADOPT`] the subtree, and only then [`WAKE`]s the timers and follow-ups, so that none runs in half a world.
+//!
+//! A node takes only parts of its own layout. `loom_upgrade::BackupUpgrade` converts those of earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -268,7 +270,7 @@ pub struct Claim {
 /// use loom_protocol::backup::{Import, Opened, Part, Restore};
 ///
 /// fn import_of(parts: Vec<Part>, opened: &Opened, restore: Restore) -> Import {
-///     Import { stamp: opened.stamp, at: opened.at, stopped_at: None, has_arrivals: true, parts, restore }
+///     Import { stamp: opened.stamp, at: opened.at, stopped_at: None, parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -281,9 +283,6 @@ pub struct Import {
     /// The time from which nothing that the backup holds has run anywhere, if the operator knows one. Otherwise it may have run until now.
     #[serde(default)]
     pub stopped_at: Option<u64>,
-    /// Whether the backup says of each address when it may have forgotten a context. Those before layout 7 don't.
-    #[serde(default)]
-    pub has_arrivals: bool,
     /// What to store.
     pub parts: Vec<Part>,
     /// The same for all parts of a restore.
@@ -396,7 +395,7 @@ pub enum Check {
     Subtree(u32),
     /// Any backup.
     Extent {
-        /// Its [`Opened::layout`].
+        /// The [`Opened::layout`] of the parts that will be sent. A node takes only its own.
         layout: u32,
         /// What it covers.
         extent: Extent,
@@ -431,9 +430,8 @@ pub struct Vetted {
 pub struct Unfinished {
     /// Whose value it is.
     pub context: Path,
-    /// Its cell's key. The command of an earlier release does not pass that on.
-    #[serde(default)]
-    pub key: Option<ByteBuf>,
+    /// Its cell's key.
+    pub key: ByteBuf,
     /// Its first bytes.
     pub start: ByteBuf,
     /// How many bytes it has had so far.
@@ -485,16 +483,11 @@ pub struct Progress {
     /// What it is doing.
     pub stage: Stage,
     /// Whether the subtree has been in this world before, which may so have seen what it did after the backup.
-    #[serde(default, deserialize_with = "default_if_cut_off")]
+    #[serde(default)]
     pub is_in_place: bool,
     /// What it has found at its start. The note of an earlier release does not say.
-    #[serde(default, deserialize_with = "default_if_cut_off")]
+    #[serde(default)]
     pub premises: Option<Premises>,
-}
-
-/// A stored note may end before its last fields.
-fn default_if_cut_off<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// The world to which an operator has agreed to restore a subtree.
@@ -510,7 +503,7 @@ pub struct Premises {
     pub has_had_bans: bool,
     /// Whether the subtree is known to have been in this world, and does not just count as [in place](Progress::is_in_place).
     /// The note of an earlier release does not say.
-    #[serde(default, deserialize_with = "default_if_cut_off")]
+    #[serde(default)]
     pub has_been_here: Option<bool>,
 }
 

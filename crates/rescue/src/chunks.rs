@@ -1,6 +1,6 @@
 //! Cuts pages into chunks of the size that a backup's have.
 
-use loom_engine::stored::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells};
+use loom_engine::stored::{CHUNK_BYTES, Damaged, PAGES_PER_CHUNK, copy_cells};
 use loom_pages::Cells;
 use loom_protocol::Path;
 use loom_protocol::backup::{Extent, Part};
@@ -17,7 +17,7 @@ impl Chunks {
     }
 
     /// Adds a page, and gives `take` each chunk that this fills.
-    pub(super) fn add<E>(
+    pub(super) fn add<E: From<Damaged>>(
         &mut self,
         path: &Path,
         cells: &Cells,
@@ -26,7 +26,7 @@ impl Chunks {
         let mut next = Some(Default::default());
         while let Some(from) = next {
             let mut part = Part { context: path.clone(), exists: false, sleeps: false, cells: Default::default() };
-            next = copy_cells(cells, &self.extent, from, &mut self.space, &mut part);
+            next = copy_cells(cells, &self.extent, from, &mut self.space, &mut part)?;
             if !part.cells.is_empty() {
                 self.space = self.space.saturating_sub(path.as_str().len());
                 self.parts.push(part);

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::stored::Intent;
 use loom_engine::stored::Kind;
-use loom_engine::stored::{follow_up_of_fact, queue_key};
+use loom_engine::stored::follow_up_of_fact;
 use loom_layout::fact;
 use loom_layout::layout::join;
 use loom_layout::message::AttemptId;
+use loom_layout::records::{Record, queue_key};
 use loom_protocol::{Path, Stamp};
 use loom_units::ShardId;
 
@@ -22,7 +23,9 @@ pub(super) fn resolve(
     clock: &mut u64,
     findings: &mut Vec<Finding>,
 ) {
-    let mut decisions = Vec::from_iter(shards.values().flat_map(|tables| &tables.decisions));
+    let mut decisions = Vec::from_iter(
+        shards.values().flat_map(|tables| &tables.decisions).map(|(attempt, it)| (attempt, &it.commitment)),
+    );
     decisions.sort_by_key(|(_, decision)| decision.stamp);
     for (attempt, decision) in decisions {
         for (&shard, listed) in &decision.unconfirmed {
@@ -65,7 +68,7 @@ fn apply(intent: &Intent, stamp: Stamp, shard: ShardId, world: &mut World<'_>, c
             *clock += 1;
             let pending = follow_up_of_fact(Stamp { clock: *clock, shard: shard.0 }, stamp, fact);
             let key = join(&[&queue_key(pending.receiver()), &clock.to_be_bytes()]);
-            world.edit(path, Kind::Put, &key, &pending.encode());
+            world.edit(path, Kind::Put, &key, &pending.to_cell());
         } else {
             world.edit(path, *kind, key, value);
         }

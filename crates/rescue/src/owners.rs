@@ -115,7 +115,7 @@ fn claim_to(path: &Path, shard: ShardId, shards: &BTreeMap<ShardId, Tables>) -> 
     }
     let (attempt, _) = arrivals.iter().find(|(_, subtree)| subtree.covers(path.as_str()))?;
     Some(match shards.get(&attempt.shard).and_then(|source| source.decisions.get(attempt)) {
-        Some(decision) => Claim { is_sure: *is_intact, clock: decision.stamp.clock, shard, is_copy: false },
+        Some(decision) => Claim { is_sure: *is_intact, clock: decision.commitment.stamp.clock, shard, is_copy: false },
         // An attempt's number is its coordinator's clock when it began.
         None => Claim { is_sure: false, clock: attempt.number, shard, is_copy: true },
     })

@@ -5,13 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_engine::stored::noted_progress;
 use loom_engine::stored::{Damaged, Kind};
 use loom_layout::addressee::Journey;
-use loom_layout::layout::{CHILD, EXISTS, FORWARDING, Key, VERSION_FIELD, identity_of, join, write_counter};
+use loom_layout::layout::{CHILD, EXISTS, FORWARDING, Key, RESTORING, VERSION_FIELD, identity_of, join, write_counter};
+use loom_layout::records::{Damage, Record};
 use loom_pages::Cells;
 use loom_protocol::Path;
-use loom_protocol::backup::Stage;
+use loom_protocol::backup::{Progress, Stage};
 use loom_protocol::schema::Kind as StoredKind;
 
 use super::finding::{Finding, Sort};
@@ -58,13 +58,15 @@ fn note_page(
     addresses: &mut BTreeMap<Path, Address>,
     findings: &mut Vec<Finding>,
 ) -> Result<(), Damaged> {
-    if noted_progress(cells).is_some_and(|noted| (Stage::Naming..Stage::Waking).contains(&noted.stage)) {
+    let noted = cells.get(RESTORING).map(Progress::from_cell).transpose()?;
+    if noted.is_some_and(|noted| (Stage::Naming..Stage::Waking).contains(&noted.stage)) {
         let message = format!("A restore of {path} had not ended, so that may hold only part of its backup.");
         findings.push(Finding::at(Sort::HalfRestored, path, message));
     }
     if cells.get(EXISTS).is_some() && !path.is_root() {
         let address = addresses.entry(path.clone()).or_default();
-        (address.exists, address.identity, address.journey) = (true, identity_of(cells), Journey::so_far(cells));
+        (address.exists, address.identity, address.journey) =
+            (true, identity_of(cells), Damage::unless_found(cells, Journey::so_far)?);
     }
     for (key, _) in cells.scan(CHILD) {
         let segment = str::from_utf8(&key[CHILD.len()..]).ok().and_then(|segment| segment.split_once(':'));

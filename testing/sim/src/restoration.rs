@@ -74,14 +74,7 @@ pub(crate) fn check<W: Workload>(
 
 /// What `loom restore` would send, whose id is never zero either.
 pub(crate) fn import_of(stamp: Stamp, parts: Vec<Part>) -> Import {
-    Import {
-        stamp,
-        at: None,
-        stopped_at: None,
-        has_arrivals: true,
-        parts,
-        restore: Restore { id: 1, run: 0, extent: Extent::default() },
-    }
+    Import { stamp, at: None, stopped_at: None, parts, restore: Restore { id: 1, run: 0, extent: Extent::default() } }
 }
 
 /// A backup of the restored world shows whether any timer or follow-up is stuck.

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use loom_cluster::{DIRECTORY_METADATA, Directive, SavedDirectives, saved_records};
-use loom_engine::{Committed, Damaged, is_salvage_unfinished, read_registry};
+use loom_engine::{Committed, Damaged, read_registry};
 use loom_protocol::schema::SchemaId;
 use loom_replica::{BestReplica, StoppedPages, StoppedReplica};
 use loom_storage::{StoppedDirectory, Unusable};
 use loom_units::{Moment, NodeId, ShardId};
+use loom_upgrade::{Upgraded, is_salvage_unfinished};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
@@ -130,7 +131,7 @@ impl Disks {
     /// The pages of a shard that has a replica.
     pub(super) fn pages(&self, shard: ShardId) -> Result<Box<dyn Committed>, Damaged> {
         let best = self.shards[&shard].as_ref().expect("only such shards are read");
-        Ok(Box::new(Store(best.pages().map_err(|_| Damaged)?)))
+        Ok(Box::new(Upgraded::new(Store(best.pages().map_err(|_| Damaged)?))?))
     }
 }
 

@@ -12,12 +12,13 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, bail, ensure};
 use crc32fast::Hasher;
 use loom_protocol::backup::{DIRECTORY_KIND, Extent, Lineage, Part};
 use loom_protocol::operator::Ban;
 use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
+use loom_upgrade::BackupUpgrade;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"LOOMBACK";
@@ -267,6 +268,32 @@ impl<R: Read> Reader<R> {
         read_exact(&mut self.input, &mut bytes)?;
         self.checksum.update(&bytes);
         Ok(bytes)
+    }
+}
+
+/// Reads a file that needs no other. Its chunks come in today's layout, whatever the file's is.
+pub(super) struct Chunks<R> {
+    pub(super) reader: Reader<R>,
+    upgrade: BackupUpgrade,
+    converted: std::vec::IntoIter<Vec<Part>>,
+}
+
+impl<R: Read> Chunks<R> {
+    pub(super) fn new(input: R) -> Result<(Self, Header)> {
+        let (reader, header) = Reader::new(input)?;
+        let upgrade = BackupUpgrade::new(header.layout, header.at).map_err(Error::msg)?;
+        Ok((Self { reader, upgrade, converted: Vec::new().into_iter() }, header))
+    }
+
+    /// `None` only at the end of a file that is whole.
+    pub(super) fn chunk(&mut self) -> Result<Option<Vec<Part>>> {
+        if self.converted.len() == 0 {
+            let Some(parts) = self.reader.chunk()? else {
+                return self.upgrade.finish().map(|()| None).map_err(Error::msg);
+            };
+            self.converted = self.upgrade.convert(parts).map_err(Error::msg)?.into_iter();
+        }
+        Ok(self.converted.next())
     }
 }
 

@@ -16,12 +16,7 @@ use crate::change::{await_readiness, id_advice};
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// Founds a cluster that serves nobody, unless there is one already. It would admit no other build, so that is checked first.
-pub(super) async fn found(
-    operator: &Operator,
-    tolerate: u8,
-    layout: u32,
-    check: impl Fn(&Build) -> Result<()>,
-) -> Result<()> {
+pub(super) async fn found(operator: &Operator, tolerate: u8, check: impl Fn(&Build) -> Result<()>) -> Result<()> {
     #[derive(Deserialize)]
     struct Node {
         build: Build,
@@ -31,7 +26,7 @@ pub(super) async fn found(
     if status["cluster"].is_null() {
         let unknown = "these nodes need the `loom` command of their own release for a restore";
         let Node { build, backup_layout } = operator.get("build", &[]).await.context(unknown)?;
-        ensure!(layout <= backup_layout, "the backup is of a later release than the nodes");
+        ensure!(backup_layout == loom_engine::BACKUP_LAYOUT, unknown);
         check(&build)?;
         let founded = operator.post::<Value>("init", &json!({ "tolerate": tolerate, "restoring": true })).await;
         founded.context("no cluster could be founded for the restore")?;

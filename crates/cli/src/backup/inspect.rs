@@ -9,7 +9,7 @@ use loom_engine::StoredContext;
 use loom_protocol::backup::Part;
 use serde_json::json;
 
-use super::file::Reader;
+use super::file::Chunks;
 use super::selection;
 use crate::screen::Screen;
 
@@ -23,20 +23,19 @@ pub(crate) async fn inspect(
 ) -> Result<()> {
     let (name, wanted) = (from.display(), |part: &Part| part.context == *context);
     let read = async {
-        let (mut reader, header) = Reader::new(BufReader::new(selection::open(from, at, wanted).await?))?;
+        let (mut reader, header) = Chunks::new(BufReader::new(selection::open(from, at, wanted).await?))?;
         let mut parts = Vec::new();
         while let Some(chunk) = reader.chunk()? {
             parts.extend(chunk.into_iter().filter(wanted));
         }
-        anyhow::Ok((header, reader.kinds, parts))
+        anyhow::Ok((header, reader.reader.kinds, parts))
     };
     let (header, kinds, parts) = read.await.with_context(|| format!("can't read {name}"))?;
     let taken = humantime::format_rfc3339_millis(header.taken());
     let exists = parts.iter().any(|part| part.exists) || context.is_root() && header.root.is_root();
     ensure!(exists, "the backup of {taken} holds {}, and has no context {context}", header.contents());
-    let stored = StoredContext::read(context, &parts, header.layout, &kinds);
-    let StoredContext { mut fields, mut children } =
-        stored.context("the backup is damaged, or a later release has made it")?;
+    let stored = StoredContext::read(context, &parts, &kinds);
+    let StoredContext { mut fields, mut children } = stored.context("the backup is damaged")?;
     if let Some((field, key)) = entry {
         let value = fields.get(&field).and_then(|entries| entries.get(&key));
         let value =

@@ -45,11 +45,7 @@ impl<'a> Keepers<'a> {
         struct Listed {
             bans: Vec<Ban>,
         }
-        match self.read::<Listed>("bans", cut).await {
-            // The nodes of 0.1.0 have no bans.
-            Err(error) if error.code() == Some("no_such_endpoint") => Ok(Vec::new()),
-            listed => Ok(listed.context("the bans can't be read")?.bans),
-        }
+        Ok(self.read::<Listed>("bans", cut).await.context("the bans can't be read")?.bans)
     }
 
     async fn read<T: DeserializeOwned>(&mut self, endpoint: &str, cut: &Opened) -> Result<T, Error> {

@@ -34,7 +34,6 @@ use crate::screen::Screen;
 
 /// That of the first release's backups.
 const FIRST_LAYOUT: u32 = 1;
-const LAYOUT_WITH_ARRIVALS: u32 = 7;
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
 const UNRECORDED: &str = "What clients' events have paid out of the subtree since the backup is doubled, and what they have paid in \
@@ -148,7 +147,7 @@ async fn load(
             consent.ask(Vec::from_iter(old_nodes::unasked(header).filter(|_| stopped_at.is_none() && !args.resume)))?;
         }
         bans::vet(operator, &selection.bans).await?;
-        founding::found(operator, args.tolerate, header.layout, check_build).await?;
+        founding::found(operator, args.tolerate, check_build).await?;
     }
     let remembered: Remembered = operator.get("stored-schema", &[]).await?;
     let build = &remembered.build;
@@ -375,7 +374,6 @@ impl Loader<'_> {
             stamp: self.header.stamp,
             at: Some(self.header.at),
             stopped_at: self.stopped_at,
-            has_arrivals: self.header.layout >= LAYOUT_WITH_ARRIVALS,
             parts,
             restore: self.restore.clone(),
         }
@@ -470,7 +468,7 @@ impl Loader<'_> {
     /// Changes nothing, unless it resumes.
     async fn vet(&self, build: &Build, all_kinds: &[Kind], bar: ProgressBar) -> Result<Findings> {
         let (session, extent) = (&self.session, &self.restore.extent);
-        let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
+        let check = Check::Extent { layout: loom_engine::BACKUP_LAYOUT, extent: extent.clone() };
         if self.resumes {
             for owner in self.owners() {
                 call::<IgnoredAny>(session, &owner, backup::SUPERSEDE, &self.restore).await?;

@@ -8,13 +8,13 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use loom_client::Path;
-use loom_engine::{BACKUP_LAYOUT, Surroundings, Survey};
+use loom_engine::{Surroundings, Survey};
 use loom_protocol::Rejection;
 use loom_protocol::backup::{Part, SPOOL_KIND};
 use loom_protocol::operator::Ban;
 use loom_protocol::schema::Kind;
 
-use super::file::{Header, Reader, Totals};
+use super::file::{Chunks, Header, Totals};
 use super::place::Place;
 use super::series;
 
@@ -58,17 +58,12 @@ pub(super) async fn open(
 impl Selection {
     /// Selects the subtree of `root`, or else all that the file holds.
     pub(super) fn verify(file: File, root: Option<Path>, bar: &ProgressBar) -> Result<Self> {
-        let (mut reader, whole) = Reader::new(BufReader::new(bar.wrap_read(&file)))?;
+        let (mut reader, whole) = Chunks::new(BufReader::new(bar.wrap_read(&file)))?;
         let (extent, mut totals) = (whole.extent(), Totals::default());
         let mut header = match root.filter(|root| *root != whole.root) {
             Some(root) => Header { root, without: Vec::new(), ..whole.clone() },
             None => whole.clone(),
         };
-        ensure!(
-            whole.layout <= BACKUP_LAYOUT,
-            "its layout is version {}, and this command knows versions up to {BACKUP_LAYOUT}",
-            whole.layout
-        );
         let (mut survey, mut surroundings) = (Survey::new(header.extent()), Surroundings::new(header.root.clone()));
         while let Some(parts) = reader.chunk()? {
             if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
@@ -88,7 +83,7 @@ impl Selection {
         if whole.root.is_root() {
             header.has_tables = Some(surroundings.has_tables || whole.has_tables == Some(true));
         }
-        let (kinds, bans) = (reader.kinds, reader.bans);
+        let (kinds, bans) = (reader.reader.kinds, reader.reader.bans);
         Ok(Self { file, whole, header, totals, kinds, bans, survey, surroundings })
     }
 
@@ -110,7 +105,7 @@ impl Selection {
     ) -> Result<impl Iterator<Item = Result<Vec<Part>>>> {
         let mut file = &self.file;
         file.rewind()?;
-        let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
+        let (mut reader, header) = Chunks::new(BufReader::new(bar.wrap_read(file)))?;
         ensure!(header == self.whole, "the file changed while it was read");
         Ok(std::iter::from_fn(move || reader.chunk().transpose()).map(move |parts| {
             let mut parts = within(&self.header.root, parts?);

@@ -19,10 +19,10 @@ use loom_protocol::facts::{APPEND, address_of};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
 
 use super::follow_ups::FollowUps;
-use super::follow_ups::pending::{FollowUp, Pending};
 use crate::core::Core;
 use crate::fact::FactChunk;
 use crate::limits;
+use crate::records::{FollowUp, Pending};
 use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT};
 use crate::state::{Slot, State};
 

@@ -16,7 +16,6 @@ pub(super) mod dead_letters;
 pub(super) mod forwarding;
 mod in_flight;
 mod pacing;
-pub(super) mod pending;
 pub(super) mod returns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,15 +28,16 @@ use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, R
 use loom_units::{Moment, ShardId};
 
 use self::dead_letters::DeadLetters;
-use self::forwarding::{Redirect, take_signature};
+use self::forwarding::take_signature;
 use self::in_flight::InFlight;
-use self::pending::{FollowUp, Pending, Undelivered, caller_of, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
+use crate::addressee::{Addressee, Commit};
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
+use crate::records::{FollowUp, Pending, Record, Records, Redirect, Stored, Undelivered, queue_key, split_key};
 use crate::retry_records::{restored_client, sender_key};
-use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
+use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, write_counter};
 use crate::state::{Slot, State};
 
 /// The most follow-ups in flight from one queue.
@@ -184,13 +184,25 @@ impl Destination {
     }
 }
 
-impl Pending {
-    /// Where its next stop records its outcome, as an address and the key of a head, and under which `seq`. `key` is its cell's.
-    pub(crate) fn next_record(&self, sender: &Path, key: &[u8]) -> ((Path, Key), u64) {
-        let (queue, seq) = split_key(key);
-        let Destination { address, client } = Destination::next(self, queue);
-        ((address, sender_key(sender.as_str(), &client)), seq)
-    }
+/// Where a follow-up's next stop records its outcome, as an address and the key of a head, and under which `seq`. `key` is its cell's.
+pub(crate) fn next_record(pending: &Pending, sender: &Path, key: &[u8]) -> ((Path, Key), u64) {
+    let (queue, seq) = split_key(key);
+    let Destination { address, client } = Destination::next(pending, queue);
+    ((address, sender_key(sender.as_str(), &client)), seq)
+}
+
+/// The cell of a follow-up once its event has committed across shards, if that changes it.
+pub(super) fn with_commit(state: &State, cell: &[u8], commit: Commit) -> Option<Stored> {
+    let mut pending: Pending = state.log.damage.read(cell)?;
+    let Addressee::AsOf(postmark) = &mut pending.ties.addressee else { return None };
+    postmark.commit = Some(commit);
+    Some(pending.to_cell())
+}
+
+/// Whether a sender's page has a change of the directory of names that was sent no later than `clock`.
+pub(crate) fn has_relisting_by(page: Records<'_>, clock: u64) -> bool {
+    let mut older = page.scan(FOLLOW_UP).filter(|(key, _)| split_key(key).1 <= clock);
+    older.any(|(_, cell)| page.damage.read(cell).is_some_and(|pending: Pending| pending.is_relisting()))
 }
 
 /// A rejection of which the sender is to be told. Its queue stands still until [that has ended](FollowUps::report_ended).
@@ -285,9 +297,9 @@ impl FollowUps {
             TimerEntry::of_sender(&id.sender).store(&mut core.state.log);
         }
         let key = id.cell(core.state.tick().clock);
-        let superseded = backlog::superseded_marker(&core.state.pages[slot].cells, &key, follow_up);
+        let superseded = backlog::superseded_marker(core.state.records(slot), &key, follow_up);
         core.state.write(slot, Write::Put(&key, follow_up));
-        core.state.count_in_crowd(slot, &key, caller_of, u64::saturating_add);
+        core.state.count_in_crowd(slot, &key, u64::saturating_add);
         if let Some(marker) = superseded {
             self.superseded.push((slot, marker));
         }
@@ -298,14 +310,14 @@ impl FollowUps {
     pub(crate) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) {
         change_count(&mut core.state, slot, 1);
         let pending = pending.dated(core.now.unix_ms);
-        self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.encode());
+        self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.to_cell());
     }
 
     /// Removes a follow-up that needs nothing more.
     pub(crate) fn remove(&mut self, core: &mut Core, slot: Slot, key: &[u8]) {
         let state = &mut *core.state;
         assert!(state.pages[slot].cells.get(key).is_some(), "a follow-up ends once");
-        state.count_in_crowd(slot, key, caller_of, u64::saturating_sub);
+        state.count_in_crowd(slot, key, u64::saturating_sub);
         state.write(slot, Write::Remove(key));
         change_count(state, slot, -1);
         if state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {
@@ -404,7 +416,7 @@ impl FollowUps {
         // Only what a restore has loaded sleeps. An owner that lists the sender can make it send more, as by deleting it.
         let is_dormant = cells.is_some_and(|cells| cells.get(DORMANT).is_some());
         let is_awake =
-            |cell: &[u8]| !is_dormant || Pending::decode(cell).is_ok_and(|pending| pending.restored.is_none());
+            |cell: &[u8]| !is_dormant || state.log.damage.read(cell).is_some_and(|it: Pending| it.restored.is_none());
         let awake = cells.into_iter().flat_map(|cells| cells.scan(FOLLOW_UP)).filter(|&(_, cell)| is_awake(cell));
         let mut keys: Vec<Key> = awake.map(|(key, _)| split_key(key).0.into()).collect();
         keys.dedup();
@@ -432,8 +444,7 @@ impl FollowUps {
                 self.remove(core, slot, &key);
                 continue;
             };
-            // A cell that can't be decoded stays, and is dealt with when it is next to be sent.
-            let Ok(mut pending) = Pending::decode(cell) else { continue };
+            let Some(mut pending) = core.state.log.damage.read::<Pending>(cell) else { continue };
             // The sender has been on another shard meanwhile, which has begun to return this very rejection.
             if pending.is_return_in_place() != is_return {
                 continue;
@@ -452,12 +463,12 @@ impl FollowUps {
                 Some(new) => {
                     pending.chase.note_redirect(core.beginning_ms());
                     pending.redirect = Some(new);
-                    core.state.write(slot, Write::Put(&key, &pending.encode()));
+                    core.state.write(slot, Write::Put(&key, &pending.to_cell()));
                 }
                 // Its receiver may have had it, and may only be waiting for a restore of its own.
                 None if pending.leaves_backup() => {
                     pending.restored.as_mut().expect("only a restored follow-up has a backup").is_lost = true;
-                    core.state.write(slot, Write::Put(&key, &pending.encode()));
+                    core.state.write(slot, Write::Put(&key, &pending.to_cell()));
                 }
                 None => {
                     queue.is_reporting = true;
@@ -478,12 +489,12 @@ impl FollowUps {
         for sent in queue.sent.iter().filter(|sent| sent.has_expired) {
             let key = id.cell(sent.seq);
             // The sender may have been on another shard meanwhile, which took the follow-up further.
-            if let Some(Ok(pending)) = core.state.pages[slot].cells.get(&key).map(Pending::decode)
+            if let Some(pending) = core.state.records(slot).read::<Pending>(&key)
                 && !core.state.log.is_full()
                 && pending.at == sent.at
                 && Destination::next(&pending, &id.key) == *destination
             {
-                core.state.write(slot, Write::Put(&key, &pending.dated(core.now.unix_ms).encode()));
+                core.state.write(slot, Write::Put(&key, &pending.dated(core.now.unix_ms).to_cell()));
             }
         }
         queue.forget_sent(&mut self.in_flight);
@@ -514,10 +525,12 @@ impl FollowUps {
         let limit = self.pacing.limit_of(id);
         let cells = cells.map(|(key, cell)| (split_key(key).1, cell)).take_while(|&(seq, _)| seq <= limit);
         for (place, (seq, cell)) in (not_overdue..).zip(cells.filter(|&(seq, _)| Some(seq) > sent_through)) {
-            let Ok(pending) = Pending::decode(cell) else {
-                unsendable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));
+            let Some(pending) = core.state.log.damage.read::<Pending>(cell) else { break };
+            if pending.is_unreadable() {
+                let why = Rejection::new("handler_failed", "the stored follow-up can't be decoded");
+                unsendable = Some((id.cell(seq), pending.into_undelivered(why)));
                 break;
-            };
+            }
             if pending.is_held_back() {
                 if Some(seq) == first {
                     // It ends in this batch, and the queue may be dropped with it.
@@ -627,9 +640,8 @@ impl FollowUps {
             Response::Postponed(reason) => {
                 let cell = id.cell(sent.seq);
                 self.stop_at(&id, &cell);
-                let follow_up = core.state.open(&id.sender).and_then(|slot| core.state.pages[slot].cells.get(&cell));
-                if let Some(Ok(Pending { follow_up: FollowUp { to, method, .. }, .. })) = follow_up.map(Pending::decode)
-                {
+                let follow_up = core.state.open(&id.sender).and_then(|slot| core.state.records(slot).read(&cell));
+                if let Some(Pending { follow_up: FollowUp { to, method, .. }, .. }) = follow_up {
                     let reason = format!("from {}: {reason}", id.sender);
                     self.postponed.add(now, id, to, method, reason);
                 }
@@ -716,7 +728,7 @@ fn resend_at(core: &Core, doublings: u32) -> Moment {
 
 /// Changes how many follow-ups the sender at `slot` has pending.
 fn change_count(state: &mut State, slot: Slot, change: i128) {
-    let count = read_counter(state.pages[slot].cells.get(FOLLOW_UP_COUNT)).unwrap_or(0) + change;
+    let count = state.records(slot).count(FOLLOW_UP_COUNT) + change;
     if count > 0 {
         state.write(slot, Write::Put(FOLLOW_UP_COUNT, write_counter(count).bytes()));
     } else {

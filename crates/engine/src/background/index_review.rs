@@ -10,18 +10,18 @@ use std::time::Duration;
 use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 use loom_units::Moment;
-use serde::{Deserialize, Serialize};
 
 use super::timers::TimerEntry;
 use crate::core::Core;
+use crate::records::{Record, Records, ReviewedSubtrees};
 use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::{
-    DEAD_LETTER_PAGES, DEAD_LETTER_TALLY, Key, REVIEW_PAGE, TABLES, TIMER_INDEX_PAGES, decode, encode, parse_page_key,
+    DEAD_LETTER_PAGES, DEAD_LETTER_TALLY, Key, REVIEW_PAGE, REVIEWED_SUBTREES, TABLES, TIMER_INDEX_PAGES,
+    parse_page_key,
 };
 use crate::state::{Damaged, Log, Scan, State, read_table};
 
-/// The cells of [`REVIEW_PAGE`]: the [`Subtrees`], and the last page that the review has finished.
-const SUBTREES: &[u8] = b"subtrees";
+/// The cell of [`REVIEW_PAGE`] that has the last page that the review has finished.
 const PLACE: &[u8] = b"place";
 /// With more subtrees than this to review, the whole shard is reviewed.
 const MAX_SUBTREES: usize = 256;
@@ -32,8 +32,7 @@ const REST_PER_PAGE: Duration = Duration::from_millis(1);
 const REST_PER_ENTRY: Duration = Duration::from_micros(10);
 
 pub(crate) struct IndexReview {
-    subtrees: Subtrees,
-    is_logged: bool,
+    subtrees: ReviewedSubtrees,
     scan: Option<Scan>,
     /// The page that is being looked at, with its cells and the key of the next.
     page: Option<(Vec<u8>, Cells, Key)>,
@@ -43,24 +42,14 @@ pub(crate) struct IndexReview {
     rests_until: Moment,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Subtrees {
-    under_review: BTreeSet<Path>,
-    waiting: BTreeSet<Path>,
-}
-
 impl IndexReview {
     pub(super) fn load(state: &State) -> Result<Self, Damaged> {
         let saved = read_table(&*state.committed, REVIEW_PAGE)?;
-        let mut subtrees: Subtrees = saved.get(SUBTREES).map(decode).transpose()?.unwrap_or_default();
-        let is_logged = saved.get(SUBTREES).is_some();
-        if !is_logged && state.totals.clock > 0 {
-            // An earlier release has reviewed none of its moves.
-            subtrees.waiting.insert(Path::root());
-        }
+        let subtrees: ReviewedSubtrees =
+            saved.get(REVIEWED_SUBTREES).map(Record::from_cell).transpose()?.unwrap_or_default();
         let scan = Scan::new(state, TABLES.into()).after(saved.get(PLACE).unwrap_or(TABLES).to_vec());
         let scan = (!subtrees.under_review.is_empty()).then_some(scan);
-        Ok(Self { subtrees, is_logged, scan, page: None, loads: 0, rest: MIN_REST, rests_until: Moment(0) })
+        Ok(Self { subtrees, scan, page: None, loads: 0, rest: MIN_REST, rests_until: Moment(0) })
     }
 
     /// A move is taking cells of this subtree that have entries in an index, or is bringing some.
@@ -77,9 +66,6 @@ impl IndexReview {
 
     /// Does a turn's share. Returns whether there is more to do at once.
     pub(super) fn advance(&mut self, core: &mut Core) -> bool {
-        if !self.is_logged && core.state.log.bytes() > 0 {
-            self.save(&mut core.state.log);
-        }
         if self.scan.is_none() && !self.subtrees.waiting.is_empty() && core.now.moment >= self.rests_until {
             self.begin(&mut core.state);
         }
@@ -96,7 +82,7 @@ impl IndexReview {
     }
 
     fn begin(&mut self, state: &mut State) {
-        let Subtrees { under_review, waiting } = &mut self.subtrees;
+        let ReviewedSubtrees { under_review, waiting } = &mut self.subtrees;
         under_review.extend(waiting.extract_if(.., |prefix| state.arriving_by(prefix).is_none()));
         if !under_review.is_empty() {
             self.save(&mut state.log);
@@ -105,8 +91,7 @@ impl IndexReview {
     }
 
     fn save(&mut self, log: &mut Log) {
-        self.is_logged = true;
-        log.write_table(REVIEW_PAGE, Write::Put(SUBTREES, &encode(&self.subtrees)));
+        log.write_table(REVIEW_PAGE, Write::Put(REVIEWED_SUBTREES, &self.subtrees.to_cell()));
     }
 
     /// Looks at one entry, or turns a page. Returns whether another step can follow at once.
@@ -158,12 +143,12 @@ impl IndexReview {
             self.add(&state.arriving[&attempt].prefix, &mut state.log);
             return Some(false);
         }
-        let has_cell = |cells: &Cells| match &timer {
+        let has_cell = |cells: Records<'_>| match &timer {
             Some(timer) => timer.is_of(cells),
             None => cells.get(DEAD_LETTER_TALLY).is_some(),
         };
         let slot = state.open_or_load(&path, &mut self.loads).ok()?;
-        Some(!slot.is_some_and(|slot| has_cell(&state.pages[slot].cells)))
+        Some(!slot.is_some_and(|slot| has_cell(state.records(slot))))
     }
 }
 

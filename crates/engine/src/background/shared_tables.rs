@@ -17,8 +17,9 @@ use loom_units::{Moment, ShardId, Silence};
 use crate::core::{Core, Growth};
 use crate::message::shared_tables::{Sharing, SharingAnswer, SharingAsk, TablePiece};
 use crate::message::{BetweenShards, JobId, Request};
-use crate::state::layout::{DORMANT, RESTORING, decode, encode, join};
-use crate::state::manifest::{MANIFEST, Manifest};
+use crate::records::Records;
+use crate::state::layout::{DORMANT, MANIFEST, RESTORING, decode, encode, join};
+use crate::state::manifest::Manifest;
 use crate::state::shared::{Revision, piece_of};
 use crate::state::{Blocker, Slot};
 
@@ -61,7 +62,7 @@ struct Round {
 
 impl Round {
     fn begin(&mut self, core: &Core, root: Slot, copies: bool) {
-        let root = &core.state.pages[root].cells;
+        let root = core.state.records(root);
         self.revision = if copies {
             self.revision.editions.extend(core.state.shared.editions().clone());
             Revision::of(root, &self.revision.editions)
@@ -83,14 +84,14 @@ impl Round {
         editions.contains_key(&edition) || manifest.sides_of(edition).eq(latest.sides_of(edition))
     }
 
-    fn piece_for(&self, ask: &SharingAsk, root: &Cells) -> Option<TablePiece> {
+    fn piece_for(&self, ask: &SharingAsk, root: Records<'_>) -> Option<TablePiece> {
         let edition = self.lacked_by(ask)?;
         assert!(self.has(edition, &Manifest::of(root)), "the root has cleared rows that a round hands out");
         let after = ask.partial.as_ref().filter(|(begun, _)| *begun == edition).map_or(&[][..], |(_, key)| key);
         let start = join(&[after, &[0]]);
         let (cells, is_last) = match self.revision.editions.get(&edition) {
             Some(copy) => piece_of(copy.scan_from(&start), PIECE_BYTES),
-            None => piece_of(self.revision.manifest.cells_of(edition, root, &start), PIECE_BYTES),
+            None => piece_of(self.revision.manifest.cells_of(edition, &root, &start), PIECE_BYTES),
         };
         Some(TablePiece { edition, cells: cells.into(), is_last })
     }
@@ -193,7 +194,7 @@ impl Distribution {
     fn upgrade_to(&mut self, core: &mut Core, version: u32) -> Option<Request> {
         let root = open_root(core).filter(|_| core.now.moment >= self.upgrade_at)?;
         self.upgrade_at = core.now.moment + ASK_EVERY;
-        let is_due = Manifest::of(&core.state.pages[root].cells).version < version.min(core.builds.root.version);
+        let is_due = Manifest::of(core.state.records(root)).version < version.min(core.builds.root.version);
         is_due.then(|| super::view_feeds::upgrade(core, Path::root()))
     }
 
@@ -215,7 +216,7 @@ impl Distribution {
                 core.outbox.to_shard(asker, answer)
             }
         } else if has_turn {
-            let piece = self.round.piece_for(&ask, &core.state.pages[root].cells);
+            let piece = self.round.piece_for(&ask, core.state.records(root));
             let answer = SharingAnswer::Piece { floor, manifest: encode(manifest).into_vec().into(), piece };
             core.outbox.to_shard_after_commit(asker, reply(answer));
         } else {
@@ -226,7 +227,7 @@ impl Distribution {
 
     /// Has the round's revision take effect once it is everywhere. Begins the next round then, or if this one can't serve the asker.
     fn advance_round(&mut self, core: &mut Core, root: Slot, ask: &SharingAsk) {
-        let mut latest = Manifest::of(&core.state.pages[root].cells);
+        let mut latest = Manifest::of(core.state.records(root));
         let least = ask.floor.max(ask.held).max(core.state.shared.floor());
         if latest.revision < least {
             // A restore has replaced what the empty root had published when it was upgraded.
@@ -296,8 +297,10 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
 
 #[test]
 fn a_round_loses_an_edition_of_format_8_with_the_first_table_that_is_published_anew() {
+    use crate::records::{StoredManifest, StoredTable};
     let tables = ["prices", "monsters"].map(crate::FieldId::of);
-    let manifest = Manifest::from_cell(Some(&encode(&(7_u64, Vec::from(tables.map(|it| it.prefix()))))), 1);
+    let sides = tables.map(|it| (it.prefix(), StoredTable { edition: 7, version: None })).into();
+    let manifest = Manifest::new(Some(StoredManifest { revision: 7, tables: sides, ..Default::default() }), 1);
     let mut latest = manifest.clone();
     let round = Round { revision: Revision { manifest, ..Revision::default() }, is_open: true };
     latest.publish(crate::FieldId::of("quests"), 8, 0);

@@ -1,5 +1,5 @@
 //! Walks slowly over all pages and forgets what is old: retry records, forwarding addresses, outputs of contexts that
-//! fell silent, and pages that an earlier release's move left behind. This is what bounds the disk under endless load.
+//! fell silent, and pages that a move has left behind. This is what bounds the disk under endless load.
 //!
 //! A context that leaves memory with nothing left to forget is [settled](Write::SETTLE), and is not read again until it changes.
 
@@ -11,7 +11,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::follow_ups::forwarding::{Forwarding, forget_earlier, succession};
+use super::follow_ups::forwarding::{self, succession};
 use super::outputs::ageing::life_of_outputs;
 use super::outputs::incarnations::{Incarnations, forget_restored_arrival};
 use super::outputs::{Outputs, has_full_chunks};
@@ -19,8 +19,7 @@ use crate::core::{Core, Growth};
 use crate::lifetime::SLIGHT_MS;
 use crate::retry_records::{Effort, Reclaimer};
 use crate::state::layout::{
-    CLIENT, DORMANT, EARLIER_FORWARDINGS, END, FORWARDING, RECORD_POINTER, SENDER, SWEEP_PAGE, decode, encode,
-    is_record_page, page_key, parse_page_key,
+    self, DORMANT, SWEEP_PAGE, UNSWEPT, decode, encode, is_record_page, page_key, parse_page_key,
 };
 use crate::state::{Damaged, Scan, Slot, State, read_table};
 
@@ -30,8 +29,6 @@ const MIN_PAGES: u64 = 32;
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// An idle one that has something to forget logs it so many times in a retry window, and in a term that may be as short as the last.
 const IDLE_SAVES: u32 = 16;
-/// The cell of [`SWEEP_PAGE`] that holds [`Sweep::unswept_since`].
-const UNSWEPT: &[u8] = b"unswept";
 /// A pass waits for a large page to be built for at most this share of the retry window.
 const LOAD_WAIT_SHARE: u32 = 16;
 
@@ -99,8 +96,7 @@ impl Sweep {
         let saved = read_table(&*state.committed, SWEEP_PAGE)?;
         let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
         let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
-        // An earlier release has not said.
-        let unswept_since = saved.get(UNSWEPT).map_or(Ok(saved.get(&[]).map(|_| progress.led)), decode)?;
+        let unswept_since: Option<Duration> = saved.get(UNSWEPT).map_or(Ok(None), decode)?;
         Ok(Self {
             progress,
             pass,
@@ -268,15 +264,11 @@ fn sweep_page(
         outputs.sweep(core, slot, chunk);
     }
     if chunk.is_none() {
-        Incarnations::load(&mut core.state, slot).sweep(&mut core.state, slot, cutoff, outputs.old_below(&path));
+        Incarnations::load(&core.state, slot).sweep(&mut core.state, slot, cutoff, outputs.old_below(&path));
         reclaimer.forget_records(core, slot, slot, cutoff, effort);
     }
     if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {
-        let forwarding = core.state.pages[slot].cells.get(FORWARDING).and_then(|cell| decode::<Forwarding>(cell).ok());
-        if forwarding.is_some_and(|forwarding| forwarding.since_ms < cutoff) {
-            core.state.write(slot, Write::Remove(FORWARDING));
-        }
-        forget_earlier(&mut core.state, slot, cutoff);
+        forwarding::forget_old(&mut core.state, slot, cutoff);
         succession::forget_old(&mut core.state, slot, cutoff);
         forget_restored_arrival(&mut core.state, slot);
     }
@@ -302,9 +294,8 @@ fn is_settled(state: &mut State, key: &[u8]) -> Option<bool> {
 
 /// Whether a later pass may find something to do in a context's own page, though nothing is written to it.
 fn has_what_expires(core: &mut Core, slot: Slot) -> bool {
-    let kinds = [RECORD_POINTER, CLIENT, SENDER, END, FORWARDING, EARLIER_FORWARDINGS];
-    kinds.iter().any(|kind| core.state.pages[slot].cells.scan(kind).next().is_some())
-        || succession::will_expire(&core.state.pages[slot].cells, &core.state.pages[slot].path)
+    layout::has_what_expires(&core.state.pages[slot].cells)
+        || succession::will_expire(core.state.records(slot), &core.state.pages[slot].path)
         || has_full_chunks(core, slot)
 }
 

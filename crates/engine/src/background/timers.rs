@@ -9,16 +9,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use loom_pages::{Cells, Write};
-use loom_protocol::{Encoding, Path, Payload};
+use loom_protocol::Path;
 use loom_units::Moment;
-use serde::{Deserialize, Deserializer, Serialize};
 
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
-use crate::lifetime::SLIGHT_MS;
-use crate::message::EventFacts;
-use crate::replay::Replay;
-use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
+use crate::records::{Damage, Records, Timer};
+use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, join};
 use crate::state::{Committed, Damaged, Log, Slot, State, read_table};
 
 const BUCKET_MS: u64 = 1024;
@@ -26,148 +23,6 @@ const BUCKETS_AHEAD: u64 = 2;
 /// How many buckets are listed in one turn, and how many entries of a bucket are taken in.
 const BUCKETS_PER_TURN: usize = 1024;
 const ENTRIES_PER_TURN: usize = 4096;
-/// Up to so many failed periods are told at once, so that a slow timer has made them up one period after a fix.
-const FEW_PERIODS: u64 = 16;
-
-/// A durable timer of a context.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Timer {
-    /// When it fires next, in Unix ms.
-    pub due: u64,
-    /// If it repeats, after how many ms.
-    pub every: Option<u64>,
-    /// The context's method to run.
-    pub method: String,
-    /// Its arguments.
-    pub args: Payload,
-    /// If it was set to wait while another clock was far ahead of the event's: the start and the end of that wait by
-    /// the other clock. Should that one prove right, the time will jump to the start, and the timer must wait on.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub by_later_clock: Option<Range<u64>>,
-    /// If it repeats, whether it fires for each period that it has missed. Otherwise it skips them.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub never_skips: bool,
-    /// If it repeats, the periods of events that failed, which later events are told as missed.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub failed_periods: u64,
-    /// The most of those that its next event is told, if a handler may have failed because they were so many.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub most_told: Option<u64>,
-    /// Set if it may have fired before its context was restored.
-    #[serde(deserialize_with = "default_if_absent")]
-    pub replay: Option<Box<Replay>>,
-}
-
-/// Timers that were stored before they had their last fields end without them.
-fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
-}
-
-fn has_begun(wait: &Range<u64>, ms: u64) -> bool {
-    ms.saturating_add(SLIGHT_MS) >= wait.start
-}
-
-impl Timer {
-    /// A timer that runs `method` once, with these arguments in MessagePack.
-    pub fn once(due: u64, method: &str, args: Vec<u8>) -> Self {
-        Self {
-            due,
-            every: None,
-            method: method.into(),
-            args: Payload { encoding: Encoding::Binary, bytes: args },
-            by_later_clock: None,
-            never_skips: false,
-            failed_periods: 0,
-            most_told: None,
-            replay: None,
-        }
-    }
-
-    /// Makes it due `wait_ms` after the event, whichever clock is right.
-    pub(crate) fn wait(&mut self, event: &EventFacts, wait_ms: u64) {
-        let later = event.time_ms.saturating_add(event.maybe_later_ms);
-        if event.maybe_later_ms <= SLIGHT_MS {
-            self.due = later.saturating_add(wait_ms);
-        } else {
-            self.due = event.time_ms.saturating_add(wait_ms);
-            self.by_later_clock = Some(later..later.saturating_add(wait_ms));
-        }
-    }
-
-    /// Whether it has come due at this event only because the clock that it was set by was behind. If so, it is
-    /// corrected. Whatever the clocks say, at least `waited_ms` of its wait have passed.
-    pub(crate) fn correct(&mut self, event: &EventFacts, waited_ms: u64) -> bool {
-        let Some(wait) = self.by_later_clock.clone() else { return false };
-        let has_begun = |ms: u64| has_begun(&wait, ms);
-        let later = event.time_ms.saturating_add(event.maybe_later_ms);
-        let left_ms = if has_begun(event.time_ms) {
-            wait.end.saturating_sub(event.time_ms)
-        } else if has_begun(later) && later < wait.end {
-            // The earlier clock has jumped, but is still behind. By the other, this much of the wait is left.
-            wait.end - later
-        } else {
-            return false;
-        };
-        let most_left_ms = wait.end.saturating_sub(wait.start).saturating_sub(waited_ms);
-        if has_begun(event.time_ms) && left_ms <= most_left_ms {
-            (self.due, self.by_later_clock) = (wait.end, None);
-            return true;
-        }
-        if most_left_ms == 0 {
-            // The next period counts from now. Where it will keep no wait by the later clock, it must go by that one.
-            self.due = if event.maybe_later_ms <= SLIGHT_MS { later.min(wait.end) } else { event.time_ms };
-            return false;
-        }
-        self.due = event.time_ms.saturating_add(left_ms.min(most_left_ms));
-        true
-    }
-
-    /// How many periods its event is told as missed: those that it skips, and those whose events failed.
-    pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
-        self.skipped_periods(reached_ms, later_ms).saturating_add(self.failed_periods_told())
-    }
-
-    fn failed_periods_told(&self) -> u64 {
-        self.failed_periods.min(self.most_told.unwrap_or(u64::MAX))
-    }
-
-    /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
-    /// clock that is wrongly ahead would silence the timer for as long as its error. Nor does it skip more than have
-    /// passed by the later clock, which shows `later_ms`, since the earlier one may have jumped.
-    fn skipped_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
-        let Some(every) = self.every.filter(|_| !self.never_skips) else { return 0 };
-        let wait = self.by_later_clock.as_ref().filter(|wait| has_begun(wait, later_ms));
-        let by_later_clock = wait.map(|wait| later_ms.saturating_sub(wait.end));
-        reached_ms.saturating_sub(self.due).min(by_later_clock.unwrap_or(u64::MAX)) / every.max(1)
-    }
-
-    /// What is left of it once it has fired at this event.
-    pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
-        let every = self.every?.max(1);
-        let skipped_ms = every.saturating_mul(event.missed_periods.saturating_sub(self.failed_periods_told()));
-        let period_after =
-            |due: u64| due.saturating_add(skipped_ms)..due.saturating_add(skipped_ms).saturating_add(every);
-        let wait = self.by_later_clock.as_ref().filter(|_| event.maybe_later_ms > SLIGHT_MS);
-        let by_later_clock = wait.map(|wait| period_after(wait.end));
-        let failed_periods = self.failed_periods - self.failed_periods_told();
-        // It outlasts the event that is told the last part, since that may fail too.
-        let most_told =
-            self.most_told.filter(|_| self.failed_periods > 0).map(|most| most.saturating_add(most / 2 + 1));
-        let due = period_after(self.due).end;
-        let replay = self.replay.as_ref().and_then(|replay| replay.after(due - self.due));
-        Some(Self { due, by_later_clock, failed_periods, most_told, replay, ..self })
-    }
-
-    /// Gives the [`next`](Self::next) timer back the periods of an event that has failed.
-    ///
-    /// A handler that works through each period may have passed a limit, and would pass it for good if it were told ever
-    /// more. So the next event is told half as many. One that fails with none has another cause, and all are tried again.
-    pub(crate) fn after_failure(self, event: &EventFacts) -> Self {
-        let failed_periods = self.failed_periods.saturating_add(event.missed_periods).saturating_add(1);
-        let is_in_parts = event.missed_periods > 0 && (failed_periods > FEW_PERIODS || self.most_told.is_some());
-        Self { failed_periods, most_told: is_in_parts.then_some(event.missed_periods / 2), ..self }
-    }
-}
 
 /// An entry of the timer index.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -178,8 +33,8 @@ pub(crate) struct TimerEntry {
 }
 
 impl TimerEntry {
-    fn of_timer(path: &Path, name: &[u8], timer: &[u8]) -> Option<Self> {
-        let due = decode::<Timer>(timer).ok()?.due.max(1);
+    fn of_timer(path: &Path, name: &[u8], timer: &[u8], damage: &Damage) -> Option<Self> {
+        let due = damage.read::<Timer>(timer)?.due.max(1);
         Some(Self { due, path: path.clone(), name: String::from_utf8_lossy(name).into_owned() })
     }
 
@@ -212,9 +67,9 @@ impl TimerEntry {
 
     /// The timer in the page at `slot`, if it is still set for this time. If not, the entry is erased.
     pub(crate) fn read_timer(&self, state: &mut State, slot: Slot) -> Option<Timer> {
-        let cells = &state.pages[slot].cells;
-        let cell = cells.get(&self.cell()).filter(|_| cells.get(DORMANT).is_none());
-        let timer = cell.and_then(|timer| decode::<Timer>(timer).ok()).filter(|timer| timer.due.max(1) == self.due);
+        let page = state.records(slot);
+        let timer =
+            page.read::<Timer>(&self.cell()).filter(|it| it.due.max(1) == self.due && page.get(DORMANT).is_none());
         if timer.is_none() {
             self.erase(&mut state.log);
         }
@@ -226,12 +81,11 @@ impl TimerEntry {
     }
 
     /// Whether the page of its context has what it stands for.
-    pub(super) fn is_of(&self, cells: &Cells) -> bool {
+    pub(super) fn is_of(&self, page: Records<'_>) -> bool {
         if self.due == 0 {
-            return cells.scan(FOLLOW_UP).next().is_some();
+            return page.scan(FOLLOW_UP).next().is_some();
         }
-        let stored = cells.get(&self.cell()).and_then(|timer| Self::of_timer(&self.path, self.name.as_bytes(), timer));
-        stored.as_ref() == Some(self)
+        page.read::<Timer>(&self.cell()).is_some_and(|timer| timer.due.max(1) == self.due)
     }
 
     pub(super) fn parse(key: &[u8]) -> Option<Self> {
@@ -351,16 +205,16 @@ impl Timers {
         new: Option<&[u8]>,
         log: &mut Log,
     ) {
-        if let Some(entry) = old.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
+        if let Some(entry) = old.and_then(|timer| TimerEntry::of_timer(path, name, timer, &log.damage)) {
             entry.erase(log);
             self.near.remove(&entry);
             self.postponed.remove(&entry);
-            let has_wait = |timer| decode::<Timer>(timer).is_ok_and(|timer| timer.by_later_clock.is_some());
+            let has_wait = |timer| log.damage.read(timer).is_some_and(|timer: Timer| timer.by_later_clock.is_some());
             if !self.first_due.is_empty() && !new.is_some_and(has_wait) {
                 self.first_due.remove(&(entry.path, entry.name));
             }
         }
-        if let Some(entry) = new.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
+        if let Some(entry) = new.and_then(|timer| TimerEntry::of_timer(path, name, timer, &log.damage)) {
             self.add(entry, log);
         }
     }
@@ -447,11 +301,4 @@ impl Timers {
             self.far.insert(entry.due / BUCKET_MS, log.open());
         }
     }
-}
-
-#[test]
-fn a_timer_that_was_stored_without_its_last_field_is_read() {
-    let timer: Timer = decode(&[7, 1, 8, 1, b'm', 1, 1, 0x80]).unwrap();
-    assert_eq!(timer.missed_periods(7 + 2 * 8, 7 + 2 * 8), 2);
-    assert_eq!((timer.due, timer.every, timer.method.as_str(), timer.by_later_clock), (7, Some(8), "m", None));
 }

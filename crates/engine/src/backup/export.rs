@@ -3,23 +3,23 @@
 use std::collections::VecDeque;
 
 use loom_pages::Cells;
-use loom_protocol::backup::{Extent, Part, Stage, Stretch, UNSETTLED};
+use loom_protocol::backup::{Extent, Part, Progress, Stage, Stretch, UNSETTLED};
 use loom_protocol::{Path, Rejection};
 use loom_units::ShardId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, is_from_outside, malformed, noted_progress};
+use super::{CHUNK_BYTES, Fragment, is_from_outside, malformed};
 use crate::background::arrival_for_backup;
 use crate::expiry::Expiry;
+use crate::records::{Damage, Record};
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, FOLLOW_UP, INCARNATIONS, RESTORED_ARRIVAL, SHARD_FLOORS,
-    SHARD_PAGE, TIMER, VERSION_FIELD, is_closed, is_record_page, page_key, parse_page_key, read_counter,
+    self, Backup, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, INCARNATIONS, RESTORED_ARRIVAL, RESTORING,
+    SHARD_FLOORS, SHARD_PAGE, VERSION_FIELD, is_closed, is_record_page, page_key, parse_page_key, read_counter,
+    rules_of,
 };
 use crate::state::{Committed, Damaged, Map, ShardFloors, read_map, read_table};
 
-/// A chunk is imported by one event, so it is small, and has few pages.
-pub const CHUNK_BYTES: usize = 128 << 10;
 /// A chunk of a backup is closed at so many pages.
 pub const PAGES_PER_CHUNK: usize = 128;
 /// Listing keys costs about the same for few or many.
@@ -140,7 +140,7 @@ impl Export {
             check_restored(&cells, &path, extent)?;
         }
         let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
-        cursor.unfinished = copy_cells(&cells, extent, from, &mut { CHUNK_BYTES }, &mut part);
+        cursor.unfinished = copy_cells(&cells, extent, from, &mut { CHUNK_BYTES }, &mut part)?;
         if let Some((kind, _)) = part.context.last().filter(|_| part.exists) {
             let version =
                 read_counter(cells.get(&VERSION_FIELD.prefix())).unwrap_or(0).clamp(1, u32::MAX.into()) as u32;
@@ -200,13 +200,15 @@ pub fn part_that_expires(root: &Path, unix_ms: u64) -> Part {
 }
 
 /// A backup has no marks, so what a restore has only half loaded or not yet listed would come back open.
-fn check_restored(cells: &Cells, path: &Path, extent: &Extent) -> Result<(), Rejection> {
-    let has_begun = noted_progress(cells).is_some_and(|noted| (Stage::Naming..Stage::Waking).contains(&noted.stage));
+fn check_restored(cells: &Cells, path: &Path, extent: &Extent) -> Result<(), ExportError> {
+    let noted = cells.get(RESTORING).map(Progress::from_cell).transpose()?;
+    let has_begun = noted.is_some_and(|noted| (Stage::Naming..Stage::Waking).contains(&noted.stage));
     if has_begun || (*path == extent.root && is_closed(cells)) {
         return Err(Rejection::new(
             UNSETTLED,
             format!("a restore has not finished with {path}; wait for it, or resume it"),
-        ));
+        )
+        .into());
     }
     Ok(())
 }
@@ -218,9 +220,10 @@ pub fn copy_cells(
     (first, mut offset): Place,
     space: &mut usize,
     part: &mut Part,
-) -> Option<Place> {
+) -> Result<Option<Place>, Damaged> {
     // Of an address's incarnations, only the latest arrival is kept. No key lies between that cell's and theirs.
-    let mut arrival = arrival_for_backup(cells).map(|cell| (RESTORED_ARRIVAL, cell));
+    let arrival = Damage::unless_found(cells, arrival_for_backup)?.map(|arrival| arrival.to_cell());
+    let mut arrival = arrival.as_deref().map(|cell| (RESTORED_ARRIVAL, cell));
     let backed_up = cells.scan_from(&first).filter_map(|(key, value)| match key {
         RESTORED_ARRIVAL | INCARNATIONS => arrival.take(),
         _ => is_backed_up(extent, key).then_some((key, value)),
@@ -234,20 +237,20 @@ pub fn copy_cells(
             let fragment = layout::encode(&Fragment { key, value: taken, is_last });
             part.cells.extend_from_slice(&fragment);
             part.exists |= key == EXISTS;
-            part.sleeps |= key.starts_with(TIMER) || key.starts_with(FOLLOW_UP);
+            part.sleeps |= rules_of(key).sleeps;
             (*space, offset) = (space.saturating_sub(fragment.len()), offset + taken.len());
             if is_last {
                 offset = 0;
                 continue;
             }
         }
-        return Some((key.into(), offset));
+        return Ok(Some((key.into(), offset)));
     }
-    None
+    Ok(None)
 }
 
 fn is_backed_up(extent: &Extent, key: &[u8]) -> bool {
-    !layout::is_never_backed_up(key) && !is_from_outside(extent, key)
+    rules_of(key).backup != Backup::Never && !is_from_outside(extent, key)
 }
 
 #[cfg(test)]
@@ -268,7 +271,7 @@ mod tests {
             let (mut read, mut staged) = (Vec::new(), Vec::new());
             while let Some(from) = next {
                 let mut part = Part { context: Path::root(), exists: false, sleeps: false, cells: ByteBuf::new() };
-                next = copy_cells(&cells, &Extent::default(), from, &mut space, &mut part);
+                next = copy_cells(&cells, &Extent::default(), from, &mut space, &mut part).unwrap();
                 assert!(part.cells.len() < CHUNK_BYTES + 100);
                 let mut rest = &part.cells[..];
                 while let Ok((Fragment { key, value, is_last }, later)) = postcard::take_from_bytes(rest) {

@@ -7,9 +7,10 @@ use loom_protocol::schema::{Kind, ROOT, Type, read_key_part};
 use loom_protocol::{Encoding, Path, Payload};
 use serde_json::{Map, Value, json};
 
-use super::{LAYOUT, fragments};
-use crate::state::layout::{CHILD, FieldId, VERSION_FIELD, read_counter};
-use crate::state::manifest::{MANIFEST, Manifest};
+use super::fragments;
+use crate::records::{Record, StoredManifest};
+use crate::state::layout::{CHILD, FieldId, MANIFEST, VERSION_FIELD, read_counter};
+use crate::state::manifest::Manifest;
 
 /// A context's state for people, just as it is stored.
 #[derive(Debug, Default)]
@@ -24,11 +25,11 @@ pub struct StoredContext {
 type Cells<'a> = BTreeMap<&'a [u8], Vec<u8>>;
 
 impl StoredContext {
-    /// From all of the context's parts. Nothing if they are malformed, or their layout is unknown.
-    pub fn read(context: &Path, parts: &[Part], layout: u32, kinds: &[Kind]) -> Option<Self> {
+    /// From all of the context's parts. Nothing if they are malformed.
+    pub fn read(context: &Path, parts: &[Part], kinds: &[Kind]) -> Option<Self> {
         let (mut stored, mut fields) = (Self::default(), BTreeMap::<[u8; 4], Cells<'_>>::new());
         for part in parts {
-            for fragment in fragments(part, &Extent::default()).ok().filter(|_| layout <= LAYOUT)? {
+            for fragment in fragments(part, &Extent::default()).ok()? {
                 if let Some((field, rest)) = FieldId::split(fragment.key) {
                     fields.entry(field.prefix()).or_default().entry(rest).or_default().extend(fragment.value);
                 } else if let Some(child) = fragment.key.strip_prefix(CHILD) {
@@ -45,7 +46,8 @@ impl StoredContext {
         kinds.sort_by_key(|kind| kind.version != version.unwrap_or(1));
         let tables = kinds.iter().flat_map(|kind| &kind.fields).filter(|(_, field)| field.shape == "shared");
         let manifest = tables.clone().next().and_then(|_| fields.remove(&MANIFEST.prefix())?.pop_first());
-        let manifest = Manifest::from_cell(manifest.as_ref().map(|(_, cell)| &cell[..]), version.unwrap_or(1));
+        let manifest = manifest.map(|(_, cell)| StoredManifest::from_cell(&cell)).transpose().ok()?;
+        let manifest = Manifest::new(manifest, version.unwrap_or(1));
         for (name, table) in tables {
             // Another version may have had another sort of field under this name.
             if kinds.iter().find_map(|kind| kind.fields.get(name)) != Some(table) {

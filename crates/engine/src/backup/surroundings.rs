@@ -7,12 +7,12 @@ use loom_protocol::{Outcome, Path, Rejection};
 use loom_units::stable_hash;
 
 use super::fragments;
+use super::garbled_cell;
 use super::survey::{WholeCells, version_in};
-use crate::addressee::Journey;
-use crate::background::{Pending, Redirect};
+use crate::background::next_record;
+use crate::records::{Pending, Record, Redirect, StoredManifest, Travels};
 use crate::retry_records::{Imported, Known, sender_of};
-use crate::state::layout::{EXISTS, FOLLOW_UP, JOURNEY, Key, decode, encode};
-use crate::state::manifest::{MANIFEST, Manifest};
+use crate::state::layout::{EXISTS, FOLLOW_UP, JOURNEY, Key, MANIFEST, encode};
 
 /// Takes all parts of a backup, within the subtree and outside.
 pub struct Surroundings {
@@ -59,7 +59,8 @@ impl Surroundings {
         if path != root && path.contains(&*root) {
             marks.extend(hallmarks(part).into_iter().map(|mark| (mark, path.clone())));
             let manifest = fragments.iter().find(|it| path.is_root() && it.key == &MANIFEST.prefix()[..]);
-            *has_tables |= manifest.is_some_and(|it| Manifest::from_cell(Some(it.value), 1).revision > 0);
+            let manifest = manifest.map(|it| StoredManifest::from_cell(it.value)).transpose();
+            *has_tables |= manifest.map_err(|_| garbled_cell(path))?.is_some_and(|it| it.revision > 0);
             owners.extend(fragments.iter().find_map(|it| Some((path.clone(), version_in(it.key, it.value)?))));
         }
         fragments.retain(|it| match sender_of(it.key) {
@@ -68,12 +69,13 @@ impl Surroundings {
         });
         cells.add(part, &fragments, |key, value| {
             if key.starts_with(FOLLOW_UP) {
-                pending.extend(Pending::decode(value).map(|it| (path.clone(), key.into(), it.without_arguments())));
-            } else if let Ok(cell) = Imported::read(key, value, 0) {
+                pending.push((path.clone(), key.into(), Pending::from_cell(value)?.without_arguments()));
+            } else {
+                let cell = Imported::read(key, value, 0)?;
                 records.entry((path.clone(), cell.head().clone())).or_default().push(cell);
             }
-        });
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Ends the taking of parts.
@@ -89,7 +91,7 @@ impl Surroundings {
     /// Follows a follow-up through the records, as its sendings would if the whole backup were restored.
     fn had_arrived(&self, sender: &Path, key: &[u8], mut pending: Pending) -> bool {
         loop {
-            let (place, seq) = pending.next_record(sender, key);
+            let (place, seq) = next_record(&pending, sender, key);
             match self.records.get(&place).and_then(|cells| Imported::look_up(cells, seq)) {
                 Some(Known::Outcome(Outcome::Ok(..)) | Known::GivenUp) => return true,
                 Some(Known::Outcome(outcome))
@@ -116,13 +118,13 @@ impl Surroundings {
 /// A context has two if it has ever changed owner.
 pub fn hallmarks(part: &Part) -> Vec<u64> {
     let path = part.context.as_str();
-    // An earlier release made identities of four bytes, which are unique only among namesakes.
+    // An identity of four bytes is unique only among namesakes.
     let name = stable_hash(path.rsplit('/').next().unwrap_or_default().as_bytes());
     let marks = fragments(part, &Extent::default()).into_iter().flatten().filter_map(|cell| match cell.key {
         // That is the id which its journey will have.
         EXISTS if cell.value.is_empty() => Some(stable_hash(path.as_bytes())),
         EXISTS => Some(stable_hash(cell.value)),
-        JOURNEY => decode::<Journey>(cell.value).ok().map(|journey| journey.id),
+        JOURNEY => Travels::from_cell(cell.value).ok().map(|travels| travels.journey.id),
         _ => None,
     });
     marks.map(|mark| mark ^ name).collect()

@@ -6,10 +6,11 @@ use loom_protocol::backup::{Extent, Part, Restore, Unfinished};
 use loom_protocol::schema::ROOT;
 use loom_protocol::{Path, Rejection};
 
-use super::{Fragment, unended_value, vet_part};
-use crate::background::{FollowUp, RETURNED, StoredTask, Timer, Undelivered, names_in};
-use crate::state::layout::{DEAD_LETTER, FOLLOW_UP, TIMER, VERSION_FIELD, decode, read_counter};
-use crate::task::TaskKey;
+use super::{Fragment, garbled_cell, unended_value, vet_part};
+use crate::records::{
+    FollowUp, Pending, RETURNED, Record, StoredLetter, StoredTask, Timer, Undelivered, is_sound_cell, names_in,
+};
+use crate::state::layout::{CellKind, Damaged, VERSION_FIELD, read_counter};
 
 /// What the parts of one extent hold.
 #[derive(Default)]
@@ -46,9 +47,9 @@ impl Survey {
         let fragments = vet_part(part, &mut begun, &self.restore)?;
         self.unfinished.extend(begun.map(|value| (part.context.clone(), value)));
         let mut cells = std::mem::take(&mut self.cells);
-        cells.add(part, &fragments, |key, value| self.add_cell(&part.context, key, value));
+        let added = cells.add(part, &fragments, |key, value| self.add_cell(&part.context, key, value));
         self.cells = cells;
-        Ok(())
+        added
     }
 
     /// Rejects parts that have ended within a value.
@@ -56,24 +57,41 @@ impl Survey {
         self.unfinished.keys().next().map_or(Ok(()), |path| Err(unended_value(path)))
     }
 
-    fn add_cell(&mut self, path: &Path, key: &[u8], value: &[u8]) {
-        if let Some(version) = version_in(key, value) {
-            if self.versions.get(kind_of(path)).is_none_or(|(highest, _)| *highest < version) {
-                self.versions.insert(kind_of(path).into(), (version, path.clone()));
+    fn add_cell(&mut self, path: &Path, key: &[u8], value: &[u8]) -> Result<(), Damaged> {
+        match CellKind::of(key) {
+            CellKind::Field => {
+                let highest = self.versions.get(kind_of(path)).map(|&(highest, _)| highest);
+                let higher = version_in(key, value).filter(|&version| Some(version) > highest);
+                self.versions.extend(higher.map(|version| (kind_of(path).into(), (version, path.clone()))));
             }
-        } else if key.starts_with(TIMER) {
-            if let Ok(timer) = decode::<Timer>(value) {
+            CellKind::Timer => {
+                let timer = Timer::from_cell(value)?;
                 self.add_call(path, path, &timer.method, names_in(&timer.args));
             }
-        } else if key.starts_with(FOLLOW_UP) || key.starts_with(DEAD_LETTER) {
-            // Both cells begin with this.
-            let Ok(FollowUp { to, method, args }) = decode(value) else { return };
-            match (method == RETURNED).then(|| args.to_value()) {
-                Some(Ok(Undelivered { to, event, args, .. })) => self.add_call(path, &to, &event, names_in(&args)),
-                _ => self.add_call(path, &to, &method, names_in(&args)),
+            CellKind::FollowUp => self.add_follow_up(path, Pending::from_cell(value)?),
+            CellKind::DeadLetter => self.add_follow_up(path, StoredLetter::from_cell(value)?.pending),
+            CellKind::Task | CellKind::OrphanedTask => {
+                self.add_call(
+                    path,
+                    path,
+                    &StoredTask::from_cell(value)?.handler(),
+                    vec!["input".into(), "result".into()],
+                );
             }
-        } else if TaskKey::of_cell(key).is_some() {
-            self.add_call(path, path, &StoredTask::decode(value).handler(), vec!["input".into(), "result".into()]);
+            _ if !is_sound_cell(key, value) => return Err(Damaged),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn add_follow_up(&mut self, at: &Path, pending: Pending) {
+        if pending.is_unreadable() {
+            return;
+        }
+        let FollowUp { to, method, args } = pending.follow_up;
+        match (method == RETURNED).then(|| args.to_value()) {
+            Some(Ok(Undelivered { to, event, args, .. })) => self.add_call(at, &to, &event, names_in(&args)),
+            _ => self.add_call(at, &to, &method, names_in(&args)),
         }
     }
 
@@ -100,15 +118,20 @@ pub(super) struct WholeCells(BTreeMap<Path, Vec<u8>>);
 
 impl WholeCells {
     /// Visits the key and the value of each cell that ends in this part, but for expired dates.
-    pub(super) fn add(&mut self, part: &Part, fragments: &[Fragment<'_>], mut visit: impl FnMut(&[u8], &[u8])) {
+    pub(super) fn add(
+        &mut self,
+        part: &Part,
+        fragments: &[Fragment<'_>],
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Damaged>,
+    ) -> Result<(), Rejection> {
         for &Fragment { key, value, is_last } in fragments.iter().filter(|_| !part.is_expiry()) {
             if !is_last {
                 self.0.entry(part.context.clone()).or_default().extend(value);
-            } else if let Some(start) = self.0.remove(&part.context) {
-                visit(key, &[&start, value].concat());
-            } else {
-                visit(key, value);
+                continue;
             }
+            let whole = self.0.remove(&part.context).map(|start| [&start, value].concat());
+            visit(key, whole.as_deref().unwrap_or(value)).map_err(|Damaged| garbled_cell(&part.context))?;
         }
+        Ok(())
     }
 }

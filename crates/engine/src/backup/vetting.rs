@@ -6,9 +6,10 @@ use serde_bytes::ByteBuf;
 
 use super::{Fragment, fragments, malformed};
 use crate::limits;
+use crate::records::is_sound_cell;
 use crate::retry_records::{self, Imported};
 use crate::state::Damaged;
-use crate::state::layout::{EXISTS, FOLLOW_UP, SHARD_FLOORS, TIMER};
+use crate::state::layout::{EXISTS, SHARD_FLOORS, rules_of};
 
 /// What one event of a restore may write, and so the length of the longest value.
 pub(crate) const RESTORED_EVENT_BYTES: usize = 2 * limits::EVENT_BYTES;
@@ -22,24 +23,25 @@ pub(crate) fn vet_part<'a>(
     restore: &Restore,
 ) -> Result<Vec<Fragment<'a>>, Rejection> {
     let (context, fragments) = (&part.context, fragments(part, &restore.extent)?);
-    let has = |kinds: &[&[u8]]| fragments.iter().any(|it| kinds.iter().any(|kind| it.key.starts_with(kind)));
-    if part.exists != has(&[EXISTS]) || (has(&[TIMER, FOLLOW_UP]) && !part.sleeps) {
+    let has_work = fragments.iter().any(|it| rules_of(it.key).sleeps);
+    if part.exists != fragments.iter().any(|it| it.key == EXISTS) || (has_work && !part.sleeps) {
         return Err(malformed(format!("a part of {context} does not say what it has")));
     }
     let read = |key, value: &[u8]| Imported::read(key, value, restore.id).map(drop).map_err(garbled_record);
     for &Fragment { key, value, is_last } in &fragments {
         if is_last && (begun.is_none() || part.is_expiry()) {
-            if retry_records::is_imported(key) {
+            if !is_sound_cell(key, value) {
+                return Err(garbled_cell(context));
+            } else if retry_records::is_imported(key) {
                 read(key, value)?;
             } else if key == SHARD_FLOORS {
                 retry_records::read_floors(value).map_err(garbled_record)?;
             }
             continue;
         }
-        let new =
-            || Unfinished { context: context.clone(), key: Some(ByteBuf::from(key)), start: ByteBuf::new(), length: 0 };
+        let new = || Unfinished { context: context.clone(), key: ByteBuf::from(key), start: ByteBuf::new(), length: 0 };
         let mut long = begun.take().unwrap_or_else(new);
-        if long.key.as_ref().is_some_and(|begun| **begun != *key) {
+        if *long.key != *key {
             return Err(unended_value(context));
         }
         long.length = long.length.saturating_add(value.len());
@@ -56,6 +58,10 @@ pub(crate) fn vet_part<'a>(
         }
     }
     Ok(fragments)
+}
+
+pub(crate) fn garbled_cell(context: &Path) -> Rejection {
+    malformed(format!("no backup has such a cell as one of {context}"))
 }
 
 pub(crate) fn garbled_record(_: Damaged) -> Rejection {

@@ -3,12 +3,13 @@
 
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
-use crate::background::{Receiver, Redirect, StoredTask, TaskStep, awaits_report};
+use crate::background::{Receiver, TaskStep, awaits_report};
 use crate::backup::is_restore_event;
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response, Setback};
 use crate::parts::Parts;
+use crate::records::{Redirect, StoredTask};
 use crate::retry_records::{self, Known, Repeat};
 use crate::state::layout::is_closed;
 use crate::state::{Blocker, Slot, Stops};
@@ -67,7 +68,7 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
             job.facts.replay = timer.replay;
         }
         Origin::Task { task, step } => {
-            let stored = state.pages[slot].cells.get(&task.key.cell()).map(StoredTask::decode);
+            let stored = state.records(slot).read::<StoredTask<'_>>(&task.key.cell());
             if let (None, TaskStep::Record(context, result)) = (&stored, step) {
                 parts.background.tasks.send_after(parts.core.now.moment, task.clone(), *context, result.clone());
             }
@@ -78,7 +79,7 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
                 job.facts.replay = stored.replay;
             }
         }
-        Origin::Report { key, undelivered } if !awaits_report(&state.pages[slot].cells, key, undelivered) => {
+        Origin::Report { key, undelivered } if !awaits_report(state.records(slot), key, undelivered) => {
             return Err(Stop::Over);
         }
         Origin::Admin { id: Some(id), .. }
@@ -147,7 +148,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         known = found;
     }
     let Ok(known) = known else {
-        core.state.damaged = true;
+        core.state.log.damage.note("a retry record");
         return Err(Stop::Over);
     };
     let outcome = match known {
@@ -227,8 +228,7 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
         Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
             // The predecessor is still on its way, so this follow-up may go after it, and must not end here.
             if let Some(addressee) = &call.addressee
-                && let Receiver::Moved(_) =
-                    Receiver::of(&core.state.pages[slot].cells, &job.to, addressee, core.latest_ms())
+                && let Receiver::Moved(_) = Receiver::of(core.state.records(slot), &job.to, addressee, core.latest_ms())
             {
                 return Ok(());
             }

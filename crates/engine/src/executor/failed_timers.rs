@@ -9,20 +9,20 @@ use loom_protocol::Rejection;
 use loom_protocol::visit::{OUST, ticket_of_timer};
 
 use crate::addressee::{Addressee, Journey};
-use crate::background::{FollowUp, Pending, Ties, Timer, TimerEntry};
+use crate::background::TimerEntry;
 use crate::job::{Job, Origin};
 use crate::limits;
 use crate::parts::Parts;
-use crate::state::layout::{DEAD_LETTER_TALLY, DeadLetterTally, decode, encode};
+use crate::records::{DeadLetterTally, FollowUp, Pending, Record, Ties, Timer};
 use crate::state::{Slot, State};
 
 /// Why the job's timer must be tried again, if it has one that has failed. The run has spent the timer, and not yet committed.
 pub(super) fn reason_to_stay(state: &State, job: &Job, slot: Slot, why: &Rejection) -> Option<&'static str> {
-    let (Origin::Timer(entry), cells) = (&job.origin, &state.pages[slot].cells) else { return None };
-    match cells.get(&entry.cell()) {
+    let (Origin::Timer(entry), page) = (&job.origin, state.records(slot)) else { return None };
+    match page.read::<Timer>(&entry.cell()) {
         _ if why.code != "handler_failed" => None,
-        Some(next) => decode::<Timer>(next).ok()?.never_skips.then_some("its timer skips no period"),
-        None => (DeadLetterTally::from_cell(cells.get(DEAD_LETTER_TALLY)).bytes >= limits::DEAD_LETTER_BYTES)
+        Some(next) => next.never_skips.then_some("its timer skips no period"),
+        None => (DeadLetterTally::of(page).bytes >= limits::DEAD_LETTER_BYTES)
             .then_some("its context has too many dead letters"),
     }
 }
@@ -30,11 +30,8 @@ pub(super) fn reason_to_stay(state: &State, job: &Job, slot: Slot, why: &Rejecti
 /// Keeps the work of a failed timer, in the batch that has spent it.
 pub(super) fn keep(parts: &mut Parts, job: &Job, slot: Slot, entry: &TimerEntry, why: &Rejection) {
     let (core, key) = (&mut parts.core, entry.cell());
-    match core.state.pages[slot].cells.get(&key) {
-        Some(next) => {
-            let next: Timer = decode(next).expect("the run has just set this timer");
-            core.state.write(slot, Write::Put(&key, &encode(&next.after_failure(&job.facts))));
-        }
+    match core.state.records(slot).read::<Timer>(&key) {
+        Some(next) => core.state.write(slot, Write::Put(&key, &next.after_failure(&job.facts).to_cell())),
         None => {
             let event = FollowUp { to: job.to.clone(), method: job.method.to_string(), args: job.args.clone() };
             parts.background.dead_letters.keep_timer(
@@ -46,7 +43,7 @@ pub(super) fn keep(parts: &mut Parts, job: &Job, slot: Slot, entry: &TimerEntry,
                 why.clone(),
             );
             if ticket_of_timer(entry.name().as_bytes()).is_some() {
-                let context = Journey::of_resident(&core.state.pages[slot].cells, &job.to).map(|journey| journey.id);
+                let context = Journey::of_resident(core.state.records(slot), &job.to).map(|journey| journey.id);
                 let oust = FollowUp { to: job.to.clone(), method: OUST.into(), args: job.args.clone() };
                 let ties = Ties { addressee: Addressee::of(context), ..Ties::default() };
                 parts.background.follow_ups.enqueue_again(core, slot, Pending::new(oust, false).tied(ties));

@@ -6,13 +6,14 @@ use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
-use crate::background::{Redirect, TaskStep, awaits_report, sign};
+use crate::background::{TaskStep, awaits_report, sign};
 use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, IntentRef, Mode, PrepareResult, Response, Returned};
 use crate::parts::Parts;
+use crate::records::Redirect;
 use crate::scheduling::commit_latency::time_to_send;
 use crate::state::Slot;
 
@@ -66,7 +67,7 @@ impl Executor {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
             Err(mut rejection) => {
                 if matches!(&job.origin, Origin::Call(call) if call.addressee.is_some()) {
-                    sign(&mut rejection, &parts.core.state.pages[slot].cells, &job.to);
+                    sign(&mut rejection, parts.core.state.records(slot), &job.to);
                 }
                 Outcome::Rejected(stamp, Box::new(rejection))
             }
@@ -104,7 +105,7 @@ impl Executor {
                 background.keep_dead_letter(core, slot, key, undelivered, &why.message);
             }
             (Origin::Report { key, undelivered }, _) => {
-                if awaits_report(&core.state.pages[slot].cells, key, undelivered) {
+                if awaits_report(core.state.records(slot), key, undelivered) {
                     background.follow_ups.remove(core, slot, key);
                 }
             }

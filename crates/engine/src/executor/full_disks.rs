@@ -4,12 +4,12 @@
 use loom_protocol::{CallError, ErrorCode};
 
 use super::Executor;
-use crate::background::Pending;
 use crate::core::{Core, Growth};
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{DiskUse, Failure, Mode, Response};
 use crate::parts::Parts;
+use crate::records::Pending;
 use crate::retry_records::acknowledged_bytes;
 use crate::run::Footprint;
 use crate::state::layout::{EXISTS, ORPHANED_TASK};
@@ -68,7 +68,7 @@ pub(super) fn disk_use(core: &Core, mark: usize) -> DiskUse {
             Kind::Fill if EXISTS.starts_with(key) => contexts += 1,
             Kind::Put if key == EXISTS && old.is_none() => contexts += 1,
             Kind::Put if key.starts_with(ORPHANED_TASK) => removed += ORPHANING_BYTES,
-            Kind::Send if Pending::decode(value).is_ok_and(|it| it.is_relisting()) => {
+            Kind::Send if core.state.log.damage.read(value).is_some_and(|it: Pending| it.is_relisting()) => {
                 removed += key.len() + value.len()
             }
             _ => {}

@@ -4,11 +4,11 @@
 
 use loom_protocol::Rejection;
 
-use crate::background::METHOD_REMOVED;
 use crate::builds::is_denial;
 use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::message::Failure;
+use crate::records::METHOD_REMOVED;
 use crate::state::Slot;
 
 /// Turns the failure of such a job's run into a rejection. That run has not been undone yet.

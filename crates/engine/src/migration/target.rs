@@ -17,7 +17,7 @@ use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority
 use crate::routes::Route;
 use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{
-    DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_indexed, is_record_page, page_key, parse_page_key,
+    DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_record_page, page_key, parse_page_key, rules_of,
 };
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
 use crate::txn::SnapshotReads;
@@ -455,7 +455,7 @@ fn note_cells(
         if let (Write::Put(cell, value), None) = (write.ok()?, number) {
             background.note_moved_in(path, cell, value, &mut core.state.log);
             core.state.note_arriving_cell(path, cell, value);
-            if is_indexed(cell) {
+            if rules_of(cell).is_indexed {
                 background.index_review.add(&subtree.prefix, &mut core.state.log);
             }
             if cell == DEAD_LETTER_TALLY {

@@ -272,7 +272,6 @@ impl Shard {
                 stamp,
                 at: None,
                 stopped_at: None,
-                has_arrivals: true,
                 parts,
                 restore: Restore::default(),
             }));
@@ -282,8 +281,8 @@ impl Shard {
         }
     }
 
-    fn restore(&mut self, layout: u32, imports: &[Import]) {
-        self.operate(backup::CHECK, &layout);
+    fn restore(&mut self, imports: &[Import]) {
+        self.operate(backup::CHECK, &crate::BACKUP_LAYOUT);
         for import in imports {
             self.operate(backup::IMPORT, import);
         }
@@ -474,7 +473,7 @@ fn an_ack_frees_the_floors_at_any_number_of_homes_and_their_calls_stay_expired()
     assert!(is_none_applied_again(&mut shard));
 
     let (imports, mut restored) = (shard.back_up(|_| {}), cramped());
-    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.restore(&imports);
     assert!(is_none_applied_again(&mut restored));
 
     shard.wait(3 * WINDOW);
@@ -649,7 +648,7 @@ fn a_backup_has_every_record_of_its_cut_though_they_are_acknowledged_meanwhile()
     assert!(shard.stored_bytes() < 1000);
 
     let mut restored = roomy();
-    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.restore(&imports);
     assert!((1..=1000).map(|seq| restored.call(make(seq))).eq(outcomes));
     assert_eq!(find_wrong_account(SHARD, &restored.store), Ok(None));
 }
@@ -663,7 +662,7 @@ fn a_forgotten_call_stays_expired_after_a_restore_with_a_longer_window() {
 
     let mut restored = Shard::new(shard.limits, 100 * WINDOW);
     restored.wait(2 * WINDOW);
-    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.restore(&imports);
     assert!(has_code(&restored.call(call("c", 1, 0, 1).at(START_MS)), ErrorCode::Expired));
     assert!(is_ok(&restored.call(call("c", 2, 0, 1))));
 }
@@ -720,7 +719,7 @@ fn a_forgotten_call_from_the_future_is_not_applied_again_when_its_date_comes_aft
     let imports = shard.back_up(|_| {});
 
     let mut restored = roomy();
-    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.restore(&imports);
     assert!(is_ok(&restored.call(call("other", 1, 0, 1))));
     restored.pass(day);
     assert!(has_code(&restored.call(call("c", 1, 0, 1).at(at)), ErrorCode::Expired));
@@ -737,7 +736,7 @@ fn a_restore_goes_on_when_its_backup_expires_the_present() {
 
     let mut restored = roomy();
     restored.pass(day);
-    restored.restore(crate::backup::LAYOUT, &imports);
+    restored.restore(&imports);
     restored.operate(backup::WAKE, &[Path::root()]);
     assert!(has_code(&restored.call(call("c", 1, 0, 1)), ErrorCode::Expired));
     let late = call("late", 1, 0, 0).by("admin", Role::Operator).at(START_MS);
@@ -751,17 +750,10 @@ fn a_long_value_is_logged_only_twice_when_it_is_restored() {
         let fragment = crate::backup::Fragment { key: &[0, 0x80, 0, 0], value: &stretch, is_last: number == stretches };
         let cells = crate::state::layout::encode(&fragment).into_vec().into();
         let part = Part { context: Path::root(), exists: false, sleeps: false, cells };
-        Import {
-            stamp: Stamp::default(),
-            at: None,
-            stopped_at: None,
-            has_arrivals: true,
-            parts: vec![part],
-            restore: Restore::default(),
-        }
+        Import { stamp: Stamp::default(), at: None, stopped_at: None, parts: vec![part], restore: Restore::default() }
     });
     let mut shard = roomy();
-    shard.restore(crate::backup::LAYOUT, &Vec::from_iter(imports));
+    shard.restore(&Vec::from_iter(imports));
     let bytes = stretches * stretch.len();
     assert_eq!(shard.store.pages.borrow()[&b"/"[..]].get(&[0, 0x80, 0, 0]).map(<[u8]>::len), Some(bytes));
     assert!(shard.logged_bytes < 3 * bytes, "{} bytes were logged", shard.logged_bytes);
@@ -781,17 +773,13 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
     let mut shard = roomy();
-    shard.restore(
-        1,
-        &[Import {
-            stamp: Stamp::default(),
-            at: None,
-            stopped_at: None,
-            has_arrivals: true,
-            parts: vec![part],
-            restore: Restore::default(),
-        }],
-    );
+    shard.restore(&[Import {
+        stamp: Stamp::default(),
+        at: None,
+        stopped_at: None,
+        parts: vec![part],
+        restore: Restore::default(),
+    }]);
 
     for role in [Role::Player, Role::Server, Role::Operator] {
         for seq in [5, 6, 38] {
@@ -982,7 +970,7 @@ fn an_id_answers_only_its_own_call_also_after_a_failover_and_a_restore() {
         shard.fail_over();
         check(&mut shard);
         let (imports, mut restored) = (shard.back_up(|_| {}), Shard::new(RecordLimits::default(), WINDOW));
-        restored.restore(crate::backup::LAYOUT, &imports);
+        restored.restore(&imports);
         check(&mut restored);
     }
 }

@@ -51,7 +51,7 @@ impl Run {
         }
         for sender in TimerEntry::senders(&*self.state.committed)?.iter().filter(|it| piece.covers(it.as_str())) {
             let slot = self.enter(sender).ok();
-            if slot.is_none_or(|slot| has_relisting_by(&self.state.pages[slot].cells, sent_by)) {
+            if slot.is_none_or(|slot| has_relisting_by(self.state.records(slot), sent_by)) {
                 return Ok(Relistings::Sent(sent_by));
             }
         }

@@ -7,8 +7,9 @@ use loom_protocol::{CallError, ErrorCode};
 use super::{Interrupt, Run, Scope};
 use crate::limits;
 use crate::message::Failure;
+use crate::records::DeadLetterTally;
 use crate::replay::{Replay, TOO_MUCH_HELD};
-use crate::state::layout::{DEAD_LETTER_TALLY, DeadLetterTally, FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE, decode};
+use crate::state::layout::{FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE};
 use crate::state::{Kind, Slot};
 
 impl Scope {
@@ -27,9 +28,9 @@ impl Scope {
     /// Removes the mark of this context's upgrade, which is about to run.
     pub(super) fn take_replay_of_upgrade(&self) -> Option<Box<Replay>> {
         let (mut run, slot) = self.own_page();
-        let replay = decode(run.state.pages[slot].cells.get(REPEATED_UPGRADE)?).ok();
+        let replay = run.state.records(slot).read(REPEATED_UPGRADE)?;
         run.write(slot, Kind::Remove, REPEATED_UPGRADE, &[]);
-        replay
+        Some(Box::new(replay))
     }
 }
 
@@ -37,8 +38,8 @@ impl Run {
     /// Has the event wait, if its address can hold no more at the border. It would not have failed but for the restore.
     #[cold]
     pub(super) fn await_room_to_hold(&mut self, slot: Slot) {
-        let cells = &self.state.pages[slot].cells;
-        let dead = DeadLetterTally::from_cell(cells.get(DEAD_LETTER_TALLY)).bytes;
+        let cells = self.state.records(slot);
+        let dead = DeadLetterTally::of(cells).bytes;
         if dead + cells.bytes_between(FOLLOW_UP, FOLLOW_UP_COUNT) >= limits::HELD_BYTES {
             let error = CallError::new(ErrorCode::Unavailable, TOO_MUCH_HELD);
             self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(error)));

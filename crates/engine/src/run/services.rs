@@ -3,10 +3,11 @@
 use loom_protocol::{CallError, ErrorCode};
 
 use super::{Interrupt, Scope};
-use crate::background::{FollowUp, follow_up_of_fact};
+use crate::background::follow_up_of_fact;
 use crate::fact::{self, FactRecord};
 use crate::limits;
 use crate::message::Failure;
+use crate::records::FollowUp;
 use crate::state::Usage;
 use crate::state::layout::{self, TIMER, join};
 

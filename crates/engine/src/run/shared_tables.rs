@@ -9,8 +9,9 @@ use loom_protocol::Path;
 
 use super::{Interrupt, Run, Scope};
 use crate::message::{AdminOp, Failure};
-use crate::state::layout::{REVISION_LOCK, VERSION_FIELD, join};
-use crate::state::manifest::{MANIFEST, Manifest, Published, version_in};
+use crate::records::{Record, StoredManifest};
+use crate::state::layout::{MANIFEST, REVISION_LOCK, VERSION_FIELD, join};
+use crate::state::manifest::{Manifest, Published, version_in};
 use crate::state::{Blocker, FieldId, Holder, Slot, Usage};
 use crate::{Collection, End};
 
@@ -184,7 +185,8 @@ impl Scope {
 
     fn manifest(&self) -> Manifest {
         let version = self.get(VERSION_FIELD, &[], version_in);
-        self.get(MANIFEST, &[], |cell| Manifest::from_cell(cell, version))
+        let stored = self.get(MANIFEST, &[], |cell| cell.map(StoredManifest::from_cell).transpose());
+        Manifest::new(self.run().state.checked(stored), version)
     }
 }
 
@@ -208,7 +210,7 @@ impl Run {
         let state = &mut *self.state;
         // A standalone world hands its shards each revision itself.
         if state.handovers.is_none() {
-            let at_root = state.resident("/").map_or(0, |root| Manifest::of(&state.pages[root].cells).revision);
+            let at_root = state.resident("/").map_or(0, |root| Manifest::of(state.records(root)).revision);
             state.shared.outdate(at_root, &mut state.log);
         }
     }

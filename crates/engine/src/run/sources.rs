@@ -6,6 +6,7 @@ use loom_protocol::backup::{Claim, Lineage, Source};
 
 use super::Run;
 use crate::backup::malformed;
+use crate::records::Record;
 use crate::state::layout::{LINEAGE, RESTORED_FROM, decode, encode, join};
 use crate::state::{Kind, Slot, Usage};
 
@@ -13,7 +14,7 @@ impl Run {
     pub(super) fn sources(&mut self, slot: Slot) -> Result<Vec<Source>, Rejection> {
         let prefix = join(&[RESTORED_FROM, b"/"]);
         let all = self.read(slot, &prefix, Usage::ReadAll).scan(&prefix);
-        all.map(|(_, source)| decode(source).map_err(malformed)).collect()
+        all.map(|(_, source)| Source::from_cell(source).map_err(malformed)).collect()
     }
 
     pub(super) fn lineage(&mut self, slot: Slot) -> Result<Lineage, Rejection> {
@@ -37,7 +38,7 @@ impl Run {
         let mut others = self.sources(slot)?;
         others.retain(|other| other.extent.root != root);
         match source {
-            Some(source) => self.write(slot, Kind::Put, &own, &encode(&source)),
+            Some(source) => self.write(slot, Kind::Put, &own, &source.to_cell()),
             None => self.write(slot, Kind::Remove, &own, &[]),
         }
         Ok(others)

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use loom_protocol::{Caller, Overload, Rejection, Role, Timeouts};
 
 use super::{Interrupt, Run, Scope};
-use crate::background::{StoredTask, TaskStep, caller_digest, destinations_from};
+use crate::background::{TaskStep, destinations_from};
 use crate::fair_share::fair_share;
 use crate::limits;
 use crate::message::Failure;
+use crate::records::{Record, Stored, StoredTask, caller_digest};
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, TASKS_STARTED, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
@@ -23,7 +24,7 @@ impl Scope {
         let key = TaskKey::new(self.now_ms(), self.random());
         let (mut run, slot) = self.own_page();
         run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");
-        let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
+        let orphaned = run.peek_counter(slot, ORPHANED_TASK_BYTES);
         run.check_total(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
         let mut task =
             StoredTask::new(kind, input, run.job.facts.dates()).started_for(caller_digest(&run.job.facts.caller));
@@ -38,7 +39,7 @@ impl Scope {
         let of_caller = run.count_task(slot, &task);
         run.check_share_of_context(slot, of_caller);
         run.check_share_of_shard(of_caller);
-        run.write(slot, Kind::Put, &key.cell(), &task.encode());
+        run.write(slot, Kind::Put, &key.cell(), &task.to_cell());
         key
     }
 
@@ -46,9 +47,9 @@ impl Scope {
     pub(super) fn take_task_step(&self, key: TaskKey, step: &TaskStep) {
         let ((mut run, slot), cell) = (self.own_page(), key.cell());
         let stored = run.copy_of(slot, &cell).expect("a step is checked before each run");
-        let task = StoredTask::decode(&stored);
+        let Some(task) = run.state.log.damage.read::<StoredTask<'_>>(&stored) else { return };
         match step {
-            TaskStep::Record(_, result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).encode()),
+            TaskStep::Record(_, result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).to_cell()),
             #[cfg(feature = "planted")]
             TaskStep::Finish if crate::planted::is_planted(crate::planted::Bug::TaskOutlivesResult) => {}
             TaskStep::Finish => run.remove_task(slot, key, &task),
@@ -64,7 +65,7 @@ impl Scope {
     /// Its `elsewhere` has the addresses to which the tasks that are not here may have gone.
     pub(super) fn remedy_tasks(&self, remedies: &[(TaskKey, TaskRemedy)], even_if_applied: bool) -> Vec<u8> {
         let (mut run, slot) = self.own_page();
-        let cells = &run.state.pages[slot].cells;
+        let cells = run.state.records(slot);
         let is_risky = |&&(key, remedy): &&(TaskKey, TaskRemedy)| {
             remedy != TaskRemedy::Discard && StoredTask::find(cells, key).is_some_and(|task| task.may_be_applied)
         };
@@ -91,7 +92,7 @@ impl Scope {
 
 impl Run {
     fn peek_counter(&self, slot: Slot, cell: &[u8]) -> i128 {
-        read_counter(self.state.pages[slot].cells.get(cell)).unwrap_or(0)
+        self.state.records(slot).count(cell)
     }
 
     /// Counts one more task of the context. Returns how many its caller now has there.
@@ -129,7 +130,7 @@ impl Run {
     /// This must not fail, so it may take the context past its limit, by the length of one reason.
     fn annotate_task(&mut self, slot: Slot, cell: &[u8], task: &StoredTask<'_>) {
         self.access(slot, cell, Usage::Write);
-        self.state.apply(slot, Kind::Put, cell, &task.encode());
+        self.state.apply(slot, Kind::Put, cell, &task.to_cell());
     }
 
     fn copy_of(&mut self, slot: Slot, cell: &[u8]) -> Option<Vec<u8>> {
@@ -155,11 +156,11 @@ impl Run {
     fn remedy_task(&mut self, slot: Slot, key: TaskKey, remedy: TaskRemedy) -> bool {
         let now = self.job.facts.dates();
         if let Some(stored) = self.copy_of(slot, &key.cell()) {
-            let task = StoredTask::decode(&stored);
+            let Some(task) = self.state.log.damage.read::<StoredTask<'_>>(&stored) else { return false };
             match remedy {
                 _ if !task.is_parked() => return false,
                 TaskRemedy::Retry | TaskRemedy::Adopt => {
-                    self.write(slot, Kind::Put, &key.cell(), &task.unpark(now).encode())
+                    self.write(slot, Kind::Put, &key.cell(), &task.unpark(now).to_cell())
                 }
                 TaskRemedy::Discard => self.remove_task(slot, key, &task),
             }
@@ -170,20 +171,22 @@ impl Run {
             if remedy == TaskRemedy::Retry || self.copy_of(slot, EXISTS).is_none() {
                 return false;
             }
-            let task = StoredTask::decode(&orphan).unpark(now);
+            let Some(task) = self.state.log.damage.read(&orphan).map(|it: StoredTask<'_>| it.unpark(now)) else {
+                return false;
+            };
             self.count_task(slot, &task);
-            self.write(slot, Kind::Put, &key.cell(), &task.encode());
+            self.write(slot, Kind::Put, &key.cell(), &task.to_cell());
         }
         self.write_orphan(slot, key, None);
         true
     }
 
     /// The tasks of a context that is about to be deleted, as they are to be [left](Self::write_orphan) at its address.
-    pub(super) fn orphans_of(&self, slot: Slot) -> Vec<(TaskKey, Vec<u8>)> {
+    pub(super) fn orphans_of(&self, slot: Slot) -> Vec<(TaskKey, Stored)> {
         let mut orphans = Vec::new();
-        for (cell, stored) in self.state.pages[slot].cells.scan(TASK) {
-            let task = StoredTask::decode(stored).park("its context was deleted", self.job.facts.time_ms);
-            orphans.extend(TaskKey::of_cell(cell).map(|key| (key, task.encode())));
+        for (cell, task) in self.state.records(slot).read_all::<StoredTask<'_>>(TASK) {
+            let task = task.park("its context was deleted", self.job.facts.time_ms);
+            orphans.extend(TaskKey::of_cell(cell).map(|key| (key, task.to_cell())));
         }
         orphans
     }

@@ -24,8 +24,8 @@ impl Standalone {
         let state = &mut *self.shards[0].engine.parts.core.state;
         // An event that has published has just used the root's page.
         let Some(root) = state.was_used(&Path::root()).then(|| state.resident("/")).flatten() else { return };
-        let root = &state.pages[root].cells;
-        if Manifest::of(root) != self.revision.manifest && crate::background::is_whole(root) {
+        let root = state.records(root);
+        if Manifest::of(root) != self.revision.manifest && crate::background::is_whole(&root) {
             self.revision = Rc::new(Revision::of(root, &self.revision.editions));
         }
     }

@@ -3,13 +3,13 @@
 mod backlogs;
 mod bench;
 mod capacity;
+mod damage;
 mod dead_letter_counts;
 mod full_disks;
 mod heat;
 mod large_views;
 mod limits_of_a_context;
 mod mirrors;
-mod old_salvages;
 mod outputs;
 mod restored_floors;
 mod runs;

@@ -11,6 +11,7 @@ use super::layout::{FOLLOW_UP, FOLLOW_UP_COUNT, read_counter};
 use super::{Slot, State};
 use crate::fair_share::fair_share;
 use crate::limits;
+use crate::records::Pending;
 
 /// A number of follow-ups, and their bytes.
 type Amount = [u64; 2];
@@ -34,14 +35,8 @@ fn crowd(cells: &Cells) -> Option<Amount> {
 }
 
 impl State {
-    /// The follow-up in the cell `key` has just been stored, or is about to end: `change` adds or subtracts. `caller_of` reads a cell.
-    pub(crate) fn count_in_crowd(
-        &mut self,
-        slot: Slot,
-        key: &[u8],
-        caller_of: fn(&[u8]) -> u64,
-        change: fn(u64, u64) -> u64,
-    ) {
+    /// The follow-up in the cell `key` has just been stored, or is about to end: `change` adds or subtracts.
+    pub(crate) fn count_in_crowd(&mut self, slot: Slot, key: &[u8], change: fn(u64, u64) -> u64) {
         let (page, crowds) = (&self.pages[slot], &mut self.crowds.0);
         let Some(cell) = crowd(&page.cells).and_then(|_| page.cells.get(key)) else {
             if !crowds.is_empty() {
@@ -49,7 +44,8 @@ impl State {
             }
             return;
         };
-        let (callers, caller) = (crowds.entry(page.path.clone()).or_default(), caller_of(cell));
+        let Some(Pending { caller, .. }) = self.log.damage.read(cell) else { return };
+        let callers = crowds.entry(page.path.clone()).or_default();
         let [count, bytes] = callers.remove(&caller).unwrap_or_default();
         if change(count, 1) > 0 {
             callers.insert(caller, [change(count, 1), change(bytes, cell.len() as u64)]);

@@ -6,16 +6,17 @@
 use std::collections::BTreeMap;
 
 use compact_str::CompactString;
-use loom_pages::{Cells, Write};
+use loom_pages::Write;
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{
-    DEAD_LETTER_TALLY, DeadLetterTally, FOLLOW_UP, FOLLOW_UP_COUNT, NEARLY_FULL_PAGE, ORPHANED_TASK_BYTES,
-    RECORD_POINTER, TASK_COUNT, TIMER_COUNT, page_key, read_counter,
+    DEAD_LETTER_TALLY, FOLLOW_UP, FOLLOW_UP_COUNT, NEARLY_FULL_PAGE, ORPHANED_TASK_BYTES, RECORD_POINTER, TASK_COUNT,
+    TIMER_COUNT, page_key, read_counter,
 };
 use super::{Committed, Damaged, OWN_PAGE, Slot, State, read_paths};
 use crate::limits;
+use crate::records::{Damage, DeadLetterTally, Records};
 
 pub(crate) const NEARLY_FULL_BYTES: usize = limits::STATE_BYTES / 4 * 3;
 /// A smaller page is near no limit: each of 75,000 timers, tasks or follow-ups has a cell of several bytes.
@@ -52,15 +53,15 @@ type Use = (&'static str, i128, i128);
 const COUNTS: [&[u8]; 5] = [TIMER_COUNT, TASK_COUNT, ORPHANED_TASK_BYTES, FOLLOW_UP_COUNT, DEAD_LETTER_TALLY];
 
 /// What a cell says, if it is one of [`COUNTS`].
-fn counted(key: &[u8], value: &[u8]) -> Option<Use> {
-    let counter = |limit, most| Some((limit, read_counter(Some(value))?, most));
+fn counted(key: &[u8], value: &[u8], damage: &Damage) -> Option<Use> {
+    let counter = |limit, most| Some((limit, damage.check(read_counter(Some(value)).ok_or(Damaged))?, most));
     match key {
         TIMER_COUNT => counter("TIMERS", limits::TIMERS),
         TASK_COUNT => counter("TASKS", limits::TASKS),
         ORPHANED_TASK_BYTES => counter("ORPHANED_TASK_BYTES", limits::ORPHANED_TASK_BYTES),
         FOLLOW_UP_COUNT => counter("PENDING_FOLLOW_UPS", limits::PENDING_FOLLOW_UPS),
         DEAD_LETTER_TALLY => {
-            let bytes = DeadLetterTally::from_cell(Some(value)).bytes;
+            let bytes = damage.read::<DeadLetterTally>(value)?.bytes;
             Some(("DEAD_LETTER_BYTES", bytes as i128, limits::DEAD_LETTER_BYTES as i128))
         }
         _ => None,
@@ -68,7 +69,7 @@ fn counted(key: &[u8], value: &[u8]) -> Option<Use> {
 }
 
 /// The limits that a page is near.
-fn near_limits(cells: &Cells) -> Vec<Use> {
+fn near_limits(cells: Records<'_>) -> Vec<Use> {
     // Adding up a part of a page takes a walk over some of its leaves.
     let (state, follow_ups) = if cells.bytes() > NEARLY_FULL_BYTES {
         (cells.bytes_before(RECORD_POINTER), cells.bytes_between(FOLLOW_UP, FOLLOW_UP_COUNT))
@@ -79,7 +80,7 @@ fn near_limits(cells: &Cells) -> Vec<Use> {
         ("STATE_BYTES", state as i128, limits::STATE_BYTES as i128),
         ("PENDING_FOLLOW_UP_BYTES", follow_ups as i128, limits::PENDING_FOLLOW_UP_BYTES as i128),
     ];
-    let counts = COUNTS.into_iter().filter_map(|key| counted(key, cells.get(key)?));
+    let counts = COUNTS.into_iter().filter_map(|key| counted(key, cells.get(key)?, cells.damage));
     sizes.into_iter().chain(counts).filter(|&(_, used, most)| is_near(used, most)).collect()
 }
 
@@ -119,7 +120,7 @@ impl State {
 
     /// The same, if this cell of its page says so.
     pub(crate) fn note_arriving_cell(&mut self, context: &Path, key: &[u8], value: &[u8]) {
-        if counted(key, value).is_some_and(|(_, used, most)| is_near(used, most)) {
+        if counted(key, value, &self.log.damage).is_some_and(|(_, used, most)| is_near(used, most)) {
             self.expect_fullness(context);
         }
     }
@@ -174,7 +175,7 @@ impl State {
             if !self.map.owns(context) {
                 watch.near = (watch.near.is_some() || self.arriving_by(context).is_none()).then(Vec::new);
             } else if let Some(page) = page {
-                watch.near = Some(near_limits(&page.cells));
+                watch.near = Some(near_limits(Records::new(&page.cells, &self.log.damage)));
             }
             // The writes of an open intent are not in its page yet.
             watch.may_be_near() || watch.is_in_table || page.is_some_and(|page| !page.locks.is_empty())

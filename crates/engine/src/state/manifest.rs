@@ -8,10 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use loom_pages::Cells;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{FieldId, VERSION_FIELD, decode, encode, read_counter};
-
-/// The root's field that says which tables it has published.
-pub const MANIFEST: FieldId = FieldId::of("$shared");
+use super::layout::{FieldId, MANIFEST, VERSION_FIELD, read_counter};
+use crate::records::{Record, Records, Stored, StoredManifest, StoredTable};
 
 /// What the keys of a field's cells start with.
 type Prefix = [u8; 4];
@@ -31,7 +29,7 @@ pub(crate) struct Manifest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Published {
-    /// Names these rows. Until data format 8, all the tables of a revision were one edition with its number.
+    /// Names these rows. Several tables may be of one edition.
     pub(crate) edition: u64,
     /// The root's version when it published them.
     pub(crate) version: u32,
@@ -39,7 +37,7 @@ pub(crate) struct Published {
 
 impl Default for Manifest {
     fn default() -> Self {
-        Self::from_cell(None, 1)
+        Self::new(None, 1)
     }
 }
 
@@ -50,22 +48,21 @@ pub(crate) fn version_in(cell: Option<&[u8]>) -> u32 {
 
 impl Manifest {
     /// That of a root whose state has this version.
-    pub(crate) fn from_cell(cell: Option<&[u8]>, version: u32) -> Self {
-        let ((revision, sides), rest): ((u64, Vec<Prefix>), _) =
-            cell.and_then(|cell| postcard::take_from_bytes(cell).ok()).unwrap_or_default();
-        // Until data format 8, the cell ended here.
-        let (published, broken_drafts) =
-            decode(rest).unwrap_or_else(|_| (vec![Published { edition: revision, version }; sides.len()], [].into()));
-        Self { revision, version, tables: sides.into_iter().zip(published).collect(), broken_drafts }
+    pub(crate) fn new(stored: Option<StoredManifest>, version: u32) -> Self {
+        let StoredManifest { revision, tables, broken_drafts } = stored.unwrap_or_default();
+        let published = |it: StoredTable| Published { edition: it.edition, version: it.version.unwrap_or(version) };
+        let tables = tables.into_iter().map(|(side, table)| (side, published(table))).collect();
+        Self { revision, version, tables, broken_drafts }
     }
 
-    pub(crate) fn to_cell(&self) -> Vec<u8> {
-        let (sides, published): (Vec<&Prefix>, Vec<&Published>) = self.tables.iter().unzip();
-        encode(&(self.revision, sides, published, &self.broken_drafts)).into_vec()
+    pub(crate) fn to_cell(&self) -> Stored {
+        let stored = |it: &Published| StoredTable { edition: it.edition, version: Some(it.version) };
+        let tables = self.tables.iter().map(|(&side, table)| (side, stored(table))).collect();
+        StoredManifest { revision: self.revision, tables, broken_drafts: self.broken_drafts.clone() }.to_cell()
     }
 
-    pub(crate) fn of(root: &Cells) -> Self {
-        Self::from_cell(root.get(&MANIFEST.cell(&[])), version_in(root.get(&VERSION_FIELD.cell(&[]))))
+    pub(crate) fn of(root: Records<'_>) -> Self {
+        Self::new(root.read(&MANIFEST.prefix()), version_in(root.get(&VERSION_FIELD.prefix())))
     }
 
     pub(crate) fn draft_and_published(&self, table: FieldId) -> [FieldId; 2] {
@@ -94,7 +91,7 @@ impl Manifest {
         self.tables.values().map(|table| table.edition).collect()
     }
 
-    /// The published sides that make up an edition. One of data format 8 loses a side with each table that is published anew.
+    /// The published sides that make up an edition. One of several tables loses a side with each that is published anew.
     pub(crate) fn sides_of(&self, edition: u64) -> impl Iterator<Item = &Prefix> {
         self.tables.iter().filter(move |(_, table)| table.edition == edition).map(|(side, _)| side)
     }

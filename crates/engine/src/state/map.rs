@@ -9,9 +9,9 @@ use std::ops::Bound;
 
 use loom_pages::Write;
 use loom_protocol::Path;
-use loom_units::{ShardId, Term};
+use loom_units::ShardId;
 
-use super::layout::{MAP_PAGE, SHARD_PAGE, SURVEYED_ERA, decode, encode};
+use super::layout::{MAP_PAGE, decode, encode};
 use super::subtree::Subtree;
 use super::{Committed, Damaged, Log, read_table};
 use crate::routes::Route;
@@ -36,13 +36,6 @@ pub struct Map {
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
 pub fn read_map(committed: &dyn Committed) -> Result<Vec<Route>, Damaged> {
     read_table(committed, MAP_PAGE)?.scan(&[]).map(|(_, route)| decode(route)).collect()
-}
-
-/// Whether an earlier release has salvaged a shard that is in `term`, and has not corrected its map since. That may lack moves, so
-/// the shard would own what another owns too.
-pub fn is_salvage_unfinished(term: Term, committed: &dyn Committed) -> Result<bool, Damaged> {
-    let surveyed = read_table(committed, SHARD_PAGE)?.get(SURVEYED_ERA).map(decode).transpose()?;
-    Ok(term.era() > surveyed.unwrap_or(0))
 }
 
 impl Map {
@@ -144,7 +137,7 @@ impl Map {
     pub(crate) fn take_from(&mut self, source: ShardId, subtree: &Subtree, epoch: u64, log: &mut Log) -> Givers {
         let mut sources = self.sources.remove(&subtree.prefix).unwrap_or_default();
         sources.insert(source, epoch);
-        // A hole is only a hint, and may name this shard for a move that an earlier release's salvage undid. It must give no ownership.
+        // A hole is only a hint, and may name this shard for a move that lost commits have undone. It must give no ownership.
         for hole in &subtree.holes {
             if hole.shard == self.me && !self.routes.contains_key(&hole.prefix) {
                 self.set(Route { shard: source, ..hole.clone() }, log);

@@ -12,6 +12,7 @@ use super::layout::{Key, decode, encode, join};
 use super::manifest::Manifest;
 use super::{Committed, Damaged, Log, read_table};
 use crate::message::JobId;
+use crate::records::Records;
 
 /// This page has the floor, the manifests, and a [`Stored`] for each edition. Followed by an edition and a number, it is a piece of that.
 const PAGES: &[u8] = b"!tables";
@@ -79,10 +80,10 @@ pub(crate) struct Revision {
 
 impl Revision {
     /// What the root has published last. Only the editions that are not `at_hand` are copied.
-    pub(crate) fn of(root: &Cells, at_hand: &Editions) -> Self {
+    pub(crate) fn of(root: Records<'_>, at_hand: &Editions) -> Self {
         let manifest = Manifest::of(root);
         let copy = |id| {
-            let (mut edition, (run, _)) = (Edition::new(id), piece_of(manifest.cells_of(id, root, &[]), usize::MAX));
+            let (mut edition, (run, _)) = (Edition::new(id), piece_of(manifest.cells_of(id, &root, &[]), usize::MAX));
             edition.push(Cells::from_run(&run).expect("it has just been encoded"));
             Rc::new(edition)
         };
@@ -118,7 +119,7 @@ pub(crate) struct SharedTables {
 
 impl SharedTables {
     pub(super) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
-        // Until data format 8 a shard stored no manifests. It keeps its editions, and the root tells it what they are.
+        // A shard that has no manifests keeps its editions, and the root tells it what they are.
         let (mut tables, mut manifests) = (Self::default(), Vec::<Manifest>::new());
         for (key, value) in read_table(committed, PAGES)?.scan(&[]) {
             match key {
@@ -185,7 +186,7 @@ impl SharedTables {
         let held = self.in_effect().cloned();
         if held.is_none() && self.floor == 0 {
             self.latest_asker = self.latest_asker.max(Some(job));
-            let manifest = Manifest::from_cell(None, self.told_version);
+            let manifest = Manifest::new(None, self.told_version);
             return Revision::assemble(manifest, &self.editions).filter(|_| Some(job) <= self.latest_told);
         }
         held

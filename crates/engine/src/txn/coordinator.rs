@@ -7,10 +7,10 @@ use std::time::Duration;
 use loom_pages::Write;
 use loom_protocol::Stamp;
 use loom_units::{Moment, ShardId};
-use serde::{Deserialize, Serialize};
 
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, Chunk, IntentId, IntentRef, Resolution};
+use crate::records::{Commitment, Record};
 use crate::state::layout::{DECISIONS_PAGE, REMAINDERS_PAGE, decode, encode};
 use crate::state::{Committed, Damaged, read_table};
 
@@ -21,20 +21,12 @@ pub(crate) struct Coordinator {
     decisions: BTreeMap<AttemptId, Decision>,
 }
 
-/// A coordinator's record that an attempt has committed.
-#[derive(Serialize, Deserialize)]
+/// That an attempt has committed.
 pub struct Decision {
-    /// The event's stamp.
-    pub stamp: Stamp,
-    /// Each participant that has not confirmed, with the intents that it is to apply.
-    pub unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
-    /// See [`Resolution::decided_ms`]. It is stored behind the rest, where earlier formats have nothing.
-    #[serde(skip)]
-    decided_ms: Option<u64>,
+    /// What is logged of it, but for the participants that have confirmed since.
+    pub commitment: Commitment,
     /// That of a move. It is stored in a table of its own.
-    #[serde(skip)]
     pub remainder: Option<Rc<Chunk>>,
-    #[serde(skip)]
     resend_at: Moment,
 }
 
@@ -43,20 +35,18 @@ impl Decision {
     pub fn load_all(pages: &dyn Committed) -> Result<BTreeMap<AttemptId, Self>, Damaged> {
         let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
         let load = |(key, value)| {
-            // One that was stored without its `first_incarnation` gets 0 for that.
-            let remainder = remainders.get(key).map(|cell| decode(&[cell, &[0]].concat())).transpose()?;
-            let (decision, rest) = postcard::take_from_bytes::<Self>(value).map_err(|_| Damaged)?;
-            Ok((decode(key)?, Self { remainder, decided_ms: decode(rest).ok(), ..decision }))
+            let remainder = remainders.get(key).map(Chunk::from_cell).transpose()?.map(Rc::new);
+            Ok((decode(key)?, Self { commitment: Record::from_cell(value)?, remainder, resend_at: Moment::default() }))
         };
         decisions.scan(&[]).map(load).collect()
     }
 
     fn send(&self, core: &mut Core, attempt: AttemptId, to: ShardId) {
-        let apply = self.unconfirmed.get(&to).cloned().unwrap_or_default();
+        let apply = self.commitment.unconfirmed.get(&to).cloned().unwrap_or_default();
         let resolution = Resolution {
             attempt,
-            stamp: Some(self.stamp),
-            decided_ms: self.decided_ms.filter(|_| !apply.is_empty()),
+            stamp: Some(self.commitment.stamp),
+            decided_ms: self.commitment.decided_ms.filter(|_| !apply.is_empty()),
             apply,
             remainder: self.remainder.clone(),
             revision: core.state.shared.floor(),
@@ -66,7 +56,7 @@ impl Decision {
 
     fn send_to_unconfirmed(&mut self, core: &mut Core, attempt: AttemptId) {
         self.resend_at = core.now.moment + RESEND_AFTER;
-        for &shard in self.unconfirmed.keys() {
+        for &shard in self.commitment.unconfirmed.keys() {
             self.send(core, attempt, shard);
         }
     }
@@ -143,12 +133,11 @@ impl Coordinator {
     ) {
         assert!((attempt.shard, attempt.term) == (core.shard, core.term), "only its own leader decides an attempt");
         if let Some(remainder) = &remainder {
-            core.state.log.write_table(REMAINDERS_PAGE, Write::Put(&encode(&attempt), &encode(remainder)));
+            core.state.log.write_table(REMAINDERS_PAGE, Write::Put(&encode(&attempt), &remainder.to_cell()));
         }
-        let now_ms = core.latest_ms();
-        let mut decision =
-            Decision { stamp, unconfirmed, decided_ms: Some(now_ms), remainder, resend_at: Moment::NEVER };
-        core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &encode(&(&decision, now_ms))));
+        let commitment = Commitment { stamp, unconfirmed, decided_ms: Some(core.latest_ms()) };
+        core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &commitment.to_cell()));
+        let mut decision = Decision { commitment, remainder, resend_at: Moment::NEVER };
         decision.send_to_unconfirmed(core, attempt);
         let earlier = self.decisions.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");
@@ -158,8 +147,8 @@ impl Coordinator {
     pub(crate) fn handle_resolved(&mut self, core: &mut Core, from: ShardId, attempt: AttemptId) -> bool {
         // A repeated confirmation, or one from a shard that was no participant, finds no decision.
         let Some(decision) = self.decisions.get_mut(&attempt) else { return false };
-        decision.unconfirmed.remove(&from);
-        if !decision.unconfirmed.is_empty() {
+        decision.commitment.unconfirmed.remove(&from);
+        if !decision.commitment.unconfirmed.is_empty() {
             return false;
         }
         if decision.remainder.is_some() {
@@ -179,7 +168,9 @@ impl Coordinator {
 
     /// Has the decisions that `shard` has not confirmed sent again at the next tick.
     pub(crate) fn hurry(&mut self, shard: ShardId) {
-        for decision in self.decisions.values_mut().filter(|decision| decision.unconfirmed.contains_key(&shard)) {
+        for decision in
+            self.decisions.values_mut().filter(|decision| decision.commitment.unconfirmed.contains_key(&shard))
+        {
             decision.resend_at = Moment::default();
         }
     }

@@ -316,17 +316,12 @@ fn an_old_backups_follow_ups_are_delivered_and_one_that_is_unreadable_is_kept() 
         cells: [cell(&[0, 1], &[]), cells].concat().into(),
     };
     let parts = vec![part(A, [pending, cell(&[0x16], &[3])].concat()), part(B, Vec::new())];
+    let parts = loom_upgrade::BackupUpgrade::new(3, START_MS).unwrap().convert(parts).unwrap().concat();
 
     let mut world = Standalone::new(loom::application::<Town>(), START_MS);
     let operator = Caller::new("", Role::Operator);
-    let import = Import {
-        stamp: Stamp { clock: 9, shard: 1 },
-        at: None,
-        stopped_at: None,
-        has_arrivals: true,
-        parts,
-        restore: Default::default(),
-    };
+    let import =
+        Import { stamp: Stamp { clock: 9, shard: 1 }, at: None, stopped_at: None, parts, restore: Default::default() };
     let import = Payload::from_value(Encoding::Binary, &import);
     for (event, args) in [(IMPORT, import), (WAKE, Payload::from_value(Encoding::Binary, &[A]))] {
         let outcome = world.call(&operator, &"/".parse().unwrap(), event, args.unwrap());

@@ -75,8 +75,7 @@ fn restored_after(seconds: u64) -> Standalone {
     call(&mut vale, "/", "build", &json!({}));
     let (stamp, chunks) = vale.back_up(&MILL.parse().unwrap()).unwrap();
     let restore = Restore { extent: Extent::subtree(MILL.parse().unwrap()), ..Restore::default() };
-    let import =
-        Import { stamp, at: Some(START_MS), stopped_at: None, has_arrivals: true, parts: chunks.concat(), restore };
+    let import = Import { stamp, at: Some(START_MS), stopped_at: None, parts: chunks.concat(), restore };
     let mut vale = Standalone::new(loom::application::<Vale>(), START_MS + 1000 * seconds);
     call(&mut vale, MILL, backup::IMPORT_IN_PLACE, &import);
     call(&mut vale, MILL, backup::WAKE, &[MILL]);

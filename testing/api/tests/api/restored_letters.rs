@@ -5,8 +5,11 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{START_MS, Value as Json, json};
 use loom_engine::{DeadLetter, Remedy, Standalone};
+use loom_layout::layout::CellKind;
+use loom_layout::records::{Pending, Record};
 use loom_protocol::backup::{self, Extent, Import, Part, Restore};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, Stamp};
+use loom_upgrade::BackupUpgrade;
 
 const A: &str = "/room:a";
 const B: &str = "/room:b";
@@ -178,7 +181,6 @@ struct Backup {
     root: Path,
     stamp: Stamp,
     at: u64,
-    has_arrivals: bool,
     parts: Vec<Part>,
 }
 
@@ -231,22 +233,15 @@ impl Inn {
         let root: Path = root.parse().unwrap();
         let (stamp, chunks) = self.world.back_up(&root).unwrap();
         let parts = chunks.concat().into_iter().map(|part| Part { sleeps: part.sleeps || part.exists, ..part });
-        Backup { root, stamp, at: self.unix_ms, has_arrivals: true, parts: parts.collect() }
+        Backup { root, stamp, at: self.unix_ms, parts: parts.collect() }
     }
 
-    fn import(&mut self, event: &str, Backup { root, stamp, at, has_arrivals, parts }: &Backup) {
+    fn import(&mut self, event: &str, Backup { root, stamp, at, parts }: &Backup) {
         let restore = Restore { id: self.unix_ms, extent: Extent::subtree(root.clone()), ..Restore::default() };
         self.call(
             root.as_str(),
             event,
-            Import {
-                stamp: *stamp,
-                at: Some(*at),
-                stopped_at: None,
-                has_arrivals: *has_arrivals,
-                parts: parts.clone(),
-                restore,
-            },
+            Import { stamp: *stamp, at: Some(*at), stopped_at: None, parts: parts.clone(), restore },
         );
     }
 
@@ -495,16 +490,28 @@ fn a_restored_follow_up_reaches_no_namesake_of_a_receiver_that_was_deleted_befor
 
 /// The world as it comes back from a backup of an earlier release.
 fn restored_without_arrivals(inn: &mut Inn) -> Inn {
-    let mut backup = Backup { has_arrivals: false, ..inn.back_up("/") };
+    let mut backup = inn.back_up("/");
     for part in &mut backup.parts {
         let (mut rest, mut kept) = (&part.cells[..], Vec::new());
         while !rest.is_empty() {
-            let ((key, _, _), later) = postcard::take_from_bytes::<(&[u8], &[u8], bool)>(rest).unwrap();
-            kept.extend_from_slice(&rest[..(rest.len() - later.len()) * usize::from(key != [0x1f])]);
+            let ((key, value, is_last), later) = postcard::take_from_bytes::<(&[u8], &[u8], bool)>(rest).unwrap();
+            let old = match CellKind::of(key) {
+                CellKind::RestoredArrival => None,
+                CellKind::FollowUp => {
+                    let mut pending = Pending::from_cell(value).unwrap();
+                    let sent = pending.ties.addressee.postmark().unwrap().clone();
+                    pending.ties.addressee = loom_engine::Addressee::AsOf(Box::new(sent));
+                    Some(postcard::to_stdvec(&pending).unwrap())
+                }
+                CellKind::Succession => Some(value[1..].to_vec()),
+                _ => Some(value.to_vec()),
+            };
+            kept.extend(old.iter().flat_map(|old| postcard::to_stdvec(&(key, old, is_last)).unwrap()));
             rest = later;
         }
         part.cells = kept.into();
     }
+    backup.parts = BackupUpgrade::new(6, backup.at).unwrap().convert(backup.parts).unwrap().concat();
     let mut heir = Inn::empty::<World>(inn.unix_ms + 1000);
     heir.import(backup::IMPORT, &backup);
     heir.wake(&backup, None);

@@ -235,6 +235,12 @@ fn part(context: &str, cells: &[(Vec<u8>, Vec<u8>)]) -> Part {
     Part { context: context.parse().unwrap(), exists: true, sleeps: true, cells: bytes.into() }
 }
 
+/// The same with cells as the first release stored them, once the command has read it.
+fn old_part(context: &str, cells: &[(Vec<u8>, Vec<u8>)]) -> Part {
+    let chunks = loom_upgrade::BackupUpgrade::new(3, START_MS).unwrap().convert(vec![part(context, cells)]);
+    chunks.unwrap().concat().remove(0)
+}
+
 fn sized(bytes: &[u8]) -> Vec<u8> {
     let length = bytes.len();
     let prefix = if length < 128 { vec![length as u8] } else { vec![length as u8 | 0x80, (length >> 7) as u8] };
@@ -306,14 +312,14 @@ fn the_longest_value_that_an_event_can_write_is_restored() {
 fn a_root_that_was_only_read_is_still_empty_whatever_its_upgrade_wrote() {
     let mut world = World::with_towns(&[]);
     world.run("/", "levy", json!({"tax": 3}));
-    assert_eq!(world.call::<IgnoredAny>("/", backup::CHECK, 3), Err("not_empty".into()));
+    assert_eq!(world.call::<IgnoredAny>("/", backup::CHECK, loom_engine::BACKUP_LAYOUT), Err("not_empty".into()));
 
     let mut restored = World::new("restorer");
     assert_eq!(restored.call("/", "tax", json!({})), Ok(10));
-    restored.run("/", backup::CHECK, 3);
+    restored.run("/", backup::CHECK, loom_engine::BACKUP_LAYOUT);
     restored.import("/", &world.back_up("/"));
     assert_eq!(restored.call("/", "tax", json!({})), Ok(3));
-    assert_eq!(restored.call::<IgnoredAny>("/", backup::CHECK, 3), Err("not_empty".into()));
+    assert_eq!(restored.call::<IgnoredAny>("/", backup::CHECK, loom_engine::BACKUP_LAYOUT), Err("not_empty".into()));
 }
 
 #[test]
@@ -335,7 +341,7 @@ fn the_counts_of_callers_tasks_are_restored_and_go_as_the_tasks_end() {
     old.run("/town:a", "run_errands", json!({"count": 2}));
     // A backup from before tasks had callers has neither those nor their counts.
     let older = [([&[0, 0x30][..], &[1; 16]].concat(), vec![1, b'k', 0, 0, 0, 0]), (vec![0, 0x31], vec![1])];
-    for (parts, tasks) in [(old.back_up("/town:a"), 2), (vec![part("/town:a", &older)], 1)] {
+    for (parts, tasks) in [(old.back_up("/town:a"), 2), (vec![old_part("/town:a", &older)], 1)] {
         let mut new = World::new("restorer");
         new.import("/town:a", &parts);
         new.run("/", backup::WAKE, ["/town:a"]);
@@ -419,7 +425,7 @@ fn a_subtree_replays_no_change_of_a_name_and_sends_by_name_only_within_itself() 
     world.run("/", "bear", json!({ "citizen": eve }));
     let letter = |seq, to| follow_up(seq, &format!("{}/citizen:{to}", bucket_of(to)), "read", &json!({}));
     let relisting = follow_up(4, &bucket_of("bob"), "loom.relist", &json!({"from": "/town:a/citizen:bob", "to": null}));
-    let town = part("/town:a", &[letter(1, "ada"), letter(2, "eve"), letter(3, "nobody"), relisting]);
+    let town = old_part("/town:a", &[letter(1, "ada"), letter(2, "eve"), letter(3, "nobody"), relisting]);
     world.run("/", backup::ENLIST, json!({ "path": ADA }));
     world.import("/town:a", &[town, part(ADA, &[])]);
     world.run("/", backup::WAKE, ["/town:a", ADA]);
@@ -462,7 +468,7 @@ fn a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_however_l
     world.run("/town:a", "ring_at", json!({"town": "/town:b"}));
     let mut parts = world.back_up("/");
     parts.retain(|part| part.context.as_str() != "/town:a");
-    parts.push(part("/town:a", &[follow_up(1, "/town:b", "ring", &json!({}))]));
+    parts.push(old_part("/town:a", &[follow_up(1, "/town:b", "ring", &json!({}))]));
 
     let mut restored = World::new("restorer");
     let play = |restored: &mut World, minutes| {
@@ -928,9 +934,9 @@ impl Keep {}
 #[should_panic(expected = "K57")]
 fn a_root_that_was_only_read_is_still_empty_though_its_upgrade_creates_children() {
     let mut world = World { shards: Standalone::new(loom::application::<Realm>(), START_MS), operator: "restorer" };
-    assert!(world.call::<IgnoredAny>("/", backup::CHECK, 3).is_ok());
+    assert!(world.call::<IgnoredAny>("/", backup::CHECK, loom_engine::BACKUP_LAYOUT).is_ok());
     assert_eq!(world.call("/", "keeps", json!({})), Ok(1));
-    let checked = world.call::<IgnoredAny>("/", backup::CHECK, 3);
+    let checked = world.call::<IgnoredAny>("/", backup::CHECK, loom_engine::BACKUP_LAYOUT);
     assert!(checked.is_ok(), "K57: {checked:?}");
 }
 
@@ -964,4 +970,24 @@ fn the_tasks_that_an_event_parks_leave_less_room_for_its_result() {
     assert!(matches!(raze(63 << 20), Outcome::Rejected(_, why) if why.message.contains("DELETED_TASK_BYTES")));
     assert!(matches!(raze(1 << 20), Outcome::Ok(..)));
     assert_eq!(world.shards.parked_tasks().len(), 90);
+}
+
+#[test]
+fn a_part_with_a_record_that_cannot_be_read_is_refused() {
+    let keys = [
+        vec![0, 3, b't'],
+        vec![0, 0x10],
+        [&[0, 0x30][..], &[1; 16]].concat(),
+        vec![0x15; 17],
+        vec![0x17],
+        vec![0x41; 9],
+        vec![0x48; 9],
+    ];
+    for key in keys {
+        let (mut world, parts) = (World::new("restorer"), [part("/town:a", &[(key.clone(), vec![1, 0xff])])]);
+        for event in [backup::VET, backup::IMPORT] {
+            let outcome = world.call::<IgnoredAny>("/", event, import_of("/town:a", &parts));
+            assert_eq!(outcome, Err("handler_failed".into()), "{event} of {key:?}");
+        }
+    }
 }

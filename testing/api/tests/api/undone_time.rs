@@ -67,7 +67,6 @@ fn back_up(shop: &mut Standalone) -> Import {
         stamp,
         at: Some(START_MS),
         stopped_at: None,
-        has_arrivals: true,
         parts: chunks.concat(),
         restore: Restore { id: 1, ..Restore::default() },
     }

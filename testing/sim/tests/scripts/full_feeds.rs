@@ -185,12 +185,7 @@ fn facts_that_a_restore_has_yet_to_wake_hold_up_no_event() -> Verdict {
     let world = &mut Standalone::new(loom::application::<build::Town>(), town.cluster.unix_ms());
     for parts in rescued.chunks.clone() {
         let restore = Restore { id: 1, run: 0, extent: Rescue::extent() };
-        run(
-            world,
-            "/",
-            backup::IMPORT,
-            &Import { stamp: rescued.stamp, at: None, stopped_at: None, has_arrivals: true, parts, restore },
-        );
+        run(world, "/", backup::IMPORT, &Import { stamp: rescued.stamp, at: None, stopped_at: None, parts, restore });
     }
     for _ in 0..2 {
         run(world, STUDIO, "film", &json!({"bytes": 1}));

@@ -123,14 +123,8 @@ fn a_follow_up_reaches_a_names_next_holder_if_the_last_came_by_a_detour_to_where
 fn put_to_sleep(stage: &mut Stage, cells: Vec<u8>) -> Verdict {
     let (to, at) = (path("/region:3"), stage.cluster.unix_ms());
     let part = Part { context: to.clone(), exists: false, sleeps: true, cells: cells.into() };
-    let import = Import {
-        stamp: Stamp::default(),
-        at: None,
-        stopped_at: None,
-        has_arrivals: true,
-        parts: vec![part],
-        restore: Restore::default(),
-    };
+    let parts = loom_upgrade::BackupUpgrade::new(6, at).unwrap().convert(vec![part]).unwrap().concat();
+    let import = Import { stamp: Stamp::default(), at: None, stopped_at: None, parts, restore: Restore::default() };
     let args = Payload::from_value(Encoding::Binary, &import).unwrap();
     let call = Call { client: "restorer".into(), seq: 1, at, ack: 0, to, event: IMPORT.into(), args };
     let connection = stage.send_once(WORLD, ClientMessage::Call(call));

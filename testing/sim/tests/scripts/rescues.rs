@@ -239,14 +239,7 @@ impl Restored {
             this.send(
                 "/",
                 backup::IMPORT,
-                &Import {
-                    stamp,
-                    at: None,
-                    stopped_at: None,
-                    has_arrivals: true,
-                    parts: parts.clone(),
-                    restore: restore.clone(),
-                },
+                &Import { stamp, at: None, stopped_at: None, parts: parts.clone(), restore: restore.clone() },
             );
         }
         enlist(&mut this, EnlistStep::Confirm);
@@ -655,12 +648,7 @@ fn a_restore_that_has_not_ended_is_reported_and_what_it_has_loaded_is_kept() -> 
         premises: None,
     };
     commit(&mut town, ANNEX, backup::NOTE, json!(Step::Of { by: restore.clone(), args: progress }))?;
-    commit(
-        &mut town,
-        ANNEX,
-        backup::IMPORT,
-        json!(Import { stamp, at: None, stopped_at: None, has_arrivals: true, parts, restore }),
-    )?;
+    commit(&mut town, ANNEX, backup::IMPORT, json!(Import { stamp, at: None, stopped_at: None, parts, restore }))?;
     let restored = Restored::of(&mut town);
     assert!(restored.has_found(Sort::HalfRestored, ANNEX) && restored.marks(ANNEX).is_some());
     Ok(())

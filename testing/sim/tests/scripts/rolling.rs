@@ -70,14 +70,7 @@ pub(crate) fn restore(stage: &mut Simulation<impl Workload>, world: &Rescued) ->
     let parts = || world.chunks.iter().flatten();
     let imports = parts().map(|part| {
         let restore = Restore { id: 1, run: 0, extent: Rescue::extent() };
-        let import = Import {
-            stamp: world.stamp,
-            at: None,
-            stopped_at: None,
-            has_arrivals: true,
-            parts: vec![part.clone()],
-            restore,
-        };
+        let import = Import { stamp: world.stamp, at: None, stopped_at: None, parts: vec![part.clone()], restore };
         (part, backup::IMPORT, Payload::from_value(Encoding::Binary, &import))
     });
     let sleepers = parts().filter(|part| part.sleeps);

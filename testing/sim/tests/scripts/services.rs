@@ -195,7 +195,6 @@ fn restored(fair: &mut Ground) -> Standalone {
             stamp: rescued.stamp,
             at: None,
             stopped_at: None,
-            has_arrivals: true,
             parts,
             restore: Restore { id: 1, run: 0, extent: Rescue::extent() },
         };

@@ -8,17 +8,17 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::Cells;
 use loom_protocol::{Call, CallError, Encoding, ErrorCode, Outcome, Path, Payload};
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::forwarding::Redirect;
-use super::pending::{AWAIT_BACKLOG, FollowUp, Pending, Ties, queue_key, split_key};
 use super::{FollowUps, MAX_DOUBLINGS, QueueId, resend_at};
 use crate::addressee::Journey;
 use crate::core::Core;
 use crate::message::{ReplyTo, Response};
+use crate::records::{
+    AWAIT_BACKLOG, Damage, FollowUp, Pending, Record, Records, Redirect, Stored, Ties, queue_key, split_key,
+};
 use crate::state::layout::{EXISTS, FOLLOW_UP, Key};
 use crate::state::{Kind, Slot, State, Usage};
 
@@ -32,7 +32,7 @@ impl Backlog {
         let page = &state.pages[slot];
         let stored = page.cells.scan(FOLLOW_UP).map(|(_, cell)| cell);
         let all = stored.chain(state.write_set.deferred(slot, Kind::Send).map(|effect| effect.value));
-        for pending in all.filter_map(|cell| sent_on(cell, journey)) {
+        for pending in all.filter_map(|cell| sent_on(cell, journey, &state.log.damage)) {
             let last = match &pending.redirect {
                 Some(awaited) if pending.is_marker() => (awaited.to.clone(), awaited.journey.leg),
                 _ => (page.path.clone(), journey.leg),
@@ -48,13 +48,13 @@ impl Backlog {
     }
 
     /// The markers for the address at which the context has arrived with this journey, each with its queue.
-    pub(crate) fn markers(&self, arrived: Journey) -> impl Iterator<Item = (Key, Vec<u8>)> {
+    pub(crate) fn markers(&self, arrived: Journey) -> impl Iterator<Item = (Key, Stored)> {
         self.0.iter().filter(move |(_, (_, leg))| *leg < arrived.leg).map(move |(to, (from, leg))| {
             let queue = queue_key(to);
             let args = Payload { encoding: Encoding::Binary, bytes: queue.to_vec() };
             let mut marker = Pending::new(FollowUp { to: to.clone(), method: AWAIT_BACKLOG.into(), args }, false);
             marker.redirect = Some(Redirect { to: from.clone(), journey: Journey { leg: *leg, ..arrived } });
-            (queue, marker.tied(Ties::from_sender(Some(arrived))).encode())
+            (queue, marker.tied(Ties::from_sender(Some(arrived))).to_cell())
         })
     }
 }
@@ -62,23 +62,21 @@ impl Backlog {
 /// The last cell of a queue, if it and the `new` one that is to follow it under `key` are markers of one context. The new one waits
 /// for all that the old one does, and a context that goes to and fro would otherwise pile them up.
 #[inline]
-pub(super) fn superseded_marker(cells: &Cells, key: &[u8], new: &[u8]) -> Option<Key> {
-    let context_of = |cell| {
-        postcard::from_bytes::<(&str, &str)>(cell).ok().filter(|&(_, method)| method == AWAIT_BACKLOG)?;
-        Pending::decode(cell).ok()?.ties.sender
-    };
+pub(super) fn superseded_marker(page: Records<'_>, key: &[u8], new: &[u8]) -> Option<Key> {
+    let context_of =
+        |cell| page.damage.read::<Pending>(Some(cell).filter(|it: &&[u8]| Pending::is_marker_in(it))?)?.ties.sender;
     let context = context_of(new)?;
-    let (last, old) = cells.last_before(key).filter(|(last, _)| last.starts_with(split_key(key).0))?;
+    let (last, old) = page.last_before(key).filter(|(last, _)| last.starts_with(split_key(key).0))?;
     (context_of(old)? == context).then(|| last.into())
 }
 
 /// The follow-up in this cell, if it was sent on this leg of this journey.
-fn sent_on(cell: &[u8], journey: Journey) -> Option<Pending> {
-    Pending::decode(cell).ok().filter(|it| it.ties.may_be_from(journey))
+fn sent_on(cell: &[u8], journey: Journey, damage: &Damage) -> Option<Pending> {
+    damage.read::<Pending>(cell).filter(|it| it.ties.may_be_from(journey))
 }
 
-fn first_awaited(cells: &Cells, queue: &[u8], journey: Journey) -> Option<Key> {
-    cells.scan(queue).find(|(_, cell)| sent_on(cell, journey).is_some()).map(|(key, _)| key.into())
+fn first_awaited(page: Records<'_>, queue: &[u8], journey: Journey) -> Option<Key> {
+    page.scan(queue).find(|(_, cell)| sent_on(cell, journey, page.damage).is_some()).map(|(key, _)| key.into())
 }
 
 /// The markers that have not been answered, by the address and the cell that each waits for. Their senders keep asking, so one
@@ -117,7 +115,7 @@ impl Waiters {
     /// Returns whether it has answered.
     fn answer_or_wait(&mut self, core: &mut Core, slot: Slot, queue: &[u8], journey: Journey, to: ReplyTo) -> bool {
         let page = &core.state.pages[slot];
-        if let Some(key) = first_awaited(&page.cells, queue, journey) {
+        if let Some(key) = first_awaited(core.state.records(slot), queue, journey) {
             let waiter = Waiter { journey, reply_to: to, deadline: resend_at(core, MAX_DOUBLINGS) };
             self.0.entry((page.path.clone(), key)).or_default().insert(to.request.0, waiter);
             return false;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use loom_units::Moment;
 
 use super::{FollowUps, QueueId};
-use crate::background::follow_ups::pending::{Pending, queue_key};
 use crate::core::Core;
+use crate::records::{Pending, queue_key};
 use crate::state::Slot;
 
 const PERIOD: Duration = Duration::from_millis(100);

@@ -11,73 +11,40 @@ use std::time::Duration;
 
 use loom_pages::{Cells, Write};
 use loom_protocol::Path;
-use serde::{Deserialize, Serialize};
 
 use crate::addressee::{Addressee, are_comparable};
 use crate::core::Core;
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
+use crate::records::{Arrival, Ending, KnownIncarnations, Record, Records};
 use crate::state::layout::{
-    END, EXISTS, FIRST_INCARNATION, FORWARDING, INCARNATIONS, Key, OUTPUTS, RESTORED_ARRIVAL, SHARD_PAGE, decode,
-    encode, identity_of, join,
+    END, EXISTS, FIRST_INCARNATION, FORWARDING, INCARNATIONS, Key, OUTPUTS, RESTORED_ARRIVAL, SHARD_PAGE, encode,
+    identity_of, join,
 };
-use crate::state::{Damaged, Slot, State};
+use crate::state::{Slot, State};
 
 /// An end is kept for at least as long as the outputs before it, however short the retry window is.
-pub(in crate::background) const KEPT_FOR: Duration = Duration::from_secs(120);
+const KEPT_FOR: Duration = Duration::from_secs(120);
 /// A path keeps as many ends as it is promised to keep outputs.
 const MAX_KEPT: u64 = 65_536;
 const MAX_FORGOTTEN_AT_ONCE: usize = 4096;
 /// The most that recording an end logs, apart from the path that the context moved to.
 pub(crate) const END_BYTES: usize = 96;
 
-/// What one path knows of its incarnations. The ends of those from `oldest` up to `current` are kept, a cell for each.
-#[derive(Default, Serialize, Deserialize)]
-pub(in crate::background) struct Incarnations {
-    /// The one that lives at the path, or else the next to come.
-    current: u64,
-    oldest: u64,
-    /// No incarnation before `oldest` has an output with this number or a higher one.
-    forgotten_before: u64,
-    /// The latest arrival at which the path may have forgotten its last context. It is stored behind the rest, if there is one.
-    #[serde(skip)]
-    after_forgotten: Option<Arrival>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Arrival {
-    unix_ms: u64,
-    /// No context had left the path for this long.
-    memory_ms: u64,
-}
-
-/// It is old only when two clocks say so, since either may jump. In its cell the context's identity follows it, unless an
-/// earlier version of Loom has written that.
-#[derive(Default, Serialize, Deserialize)]
-struct Record {
-    end: End,
-    unix_ms: u64,
-    shard_clock: u64,
-}
+/// What one path knows of its incarnations.
+pub(in crate::background) struct Incarnations(KnownIncarnations);
 
 impl Incarnations {
-    pub(in crate::background) fn load(state: &mut State, slot: Slot) -> Self {
-        let cell = state.pages[slot].cells.get(INCARNATIONS).map(Self::decode).transpose();
-        state.checked(cell).unwrap_or_default()
-    }
-
-    fn decode(cell: &[u8]) -> Result<Self, Damaged> {
-        let (counts, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
-        Ok(Self { after_forgotten: decode(rest).ok(), ..counts })
+    pub(in crate::background) fn load(state: &State, slot: Slot) -> Self {
+        Self(state.records(slot).read(INCARNATIONS).unwrap_or_default())
     }
 
     fn store(&self, state: &mut State, slot: Slot) {
-        let cell = self.after_forgotten.map_or_else(|| encode(self), |arrival| encode(&(self, arrival)));
-        state.write(slot, Write::Put(INCARNATIONS, &cell));
+        state.write(slot, Write::Put(INCARNATIONS, &self.0.to_cell()));
     }
 
     pub(in crate::background) fn current(&self) -> u64 {
-        self.current
+        self.0.current
     }
 
     /// A context has come to the path. Returns whether that has set its count.
@@ -87,11 +54,11 @@ impl Incarnations {
         let (mut all, cells) = (Self::load(state, slot), &state.pages[slot].cells);
         let needs_count = state.first_incarnation > 0 && cells.get(INCARNATIONS).is_none();
         if needs_count {
-            (all.current, all.oldest) = (state.first_incarnation, state.first_incarnation);
+            (all.0.current, all.0.oldest) = (state.first_incarnation, state.first_incarnation);
         }
         // A context that a restore brings back has been here before, and its backup says when it came.
-        if all.current > 0 && (all.oldest == all.current || is_restored) {
-            all.after_forgotten = Some(arrival).filter(|_| !is_restored);
+        if all.0.current > 0 && (all.0.oldest == all.0.current || is_restored) {
+            all.0.after_forgotten = Some(arrival).filter(|_| !is_restored);
             all.store(state, slot);
         }
         needs_count
@@ -107,34 +74,33 @@ impl Incarnations {
         unix_ms: u64,
     ) {
         let Departure { identity, moved_to } = departure;
-        let record = Record { end: End { next, moved_to }, unix_ms, shard_clock: state.totals.clock };
-        state.write(slot, Write::Put(&key(self.current), &encode(&(record, identity))));
-        self.current += 1;
-        if self.current - self.oldest > MAX_KEPT {
+        let ending = Ending { end: End { next, moved_to }, unix_ms, shard_clock: state.totals.clock, identity };
+        state.write(slot, Write::Put(&key(self.0.current), &ending.to_cell()));
+        self.0.current += 1;
+        if self.0.current - self.0.oldest > MAX_KEPT {
             self.forget_oldest(state, slot);
         }
         self.store(state, slot);
     }
 
     /// Where the latest context to leave the path went, if that is still known.
-    pub(in crate::background) fn last_moved_to(&self, state: &mut State, slot: Slot) -> Option<Path> {
-        if self.oldest == self.current { None } else { record(state, slot, self.current - 1).end.moved_to }
+    pub(in crate::background) fn last_moved_to(&self, state: &State, slot: Slot) -> Option<Path> {
+        if self.0.oldest == self.0.current { None } else { record(state, slot, self.0.current - 1).end.moved_to }
     }
 
     /// The departures that a view is told of, oldest first. The last is that of the incarnation before the current one.
-    pub(in crate::background) fn latest_departures(&self, state: &mut State, slot: Slot) -> Vec<Departure> {
-        let first = self.current.saturating_sub(MAX_IN_VIEW as u64).max(self.oldest);
+    pub(in crate::background) fn latest_departures(&self, state: &State, slot: Slot) -> Vec<Departure> {
+        let first = self.0.current.saturating_sub(MAX_IN_VIEW as u64).max(self.0.oldest);
         let departure = |incarnation| {
-            let cell = state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default();
-            let (record, identity) = state.checked(decode_end(cell));
-            Departure { identity, moved_to: record.end.moved_to }
+            let Ending { identity, end, .. } = record(state, slot, incarnation);
+            Departure { identity, moved_to: end.moved_to }
         };
-        (first..self.current).map(departure).collect()
+        (first..self.0.current).map(departure).collect()
     }
 
     /// The incarnation that output `n` belongs to, or will. Forgotten ones count as part of the oldest that is kept.
-    pub(in crate::background) fn containing(&self, state: &mut State, slot: Slot, n: u64) -> u64 {
-        let (mut low, mut high) = (self.oldest, self.current);
+    pub(in crate::background) fn containing(&self, state: &State, slot: Slot, n: u64) -> u64 {
+        let (mut low, mut high) = (self.0.oldest, self.0.current);
         while low < high {
             let middle = low.midpoint(high);
             if record(state, slot, middle).end.next <= n {
@@ -147,47 +113,47 @@ impl Incarnations {
     }
 
     /// The number comes from a client, and may be any. One that is not known counts as having ended.
-    pub(in crate::background) fn describe(&self, state: &mut State, slot: Slot, number: u64) -> Incarnation {
-        let is_kept = (self.oldest..=self.current).contains(&number);
+    pub(in crate::background) fn describe(&self, state: &State, slot: Slot, number: u64) -> Incarnation {
+        let is_kept = (self.0.oldest..=self.0.current).contains(&number);
         if !is_kept {
             // Its outputs can't be told from those of others, so a subscriber that lacks any is told of a gap.
-            let next = if number < self.oldest { self.forgotten_before } else { 0 };
+            let next = if number < self.0.oldest { self.0.forgotten_before } else { 0 };
             return Incarnation { number, first: next, end: Some(End { next, moved_to: None }) };
         }
-        let first = if number == self.oldest { 0 } else { record(state, slot, number - 1).end.next };
-        let end = if number == self.current { None } else { Some(record(state, slot, number).end) };
+        let first = if number == self.0.oldest { 0 } else { record(state, slot, number - 1).end.next };
+        let end = if number == self.0.current { None } else { Some(record(state, slot, number).end) };
         Incarnation { number, first, end }
     }
 
     /// Forgets the ends from before the Unix ms `cutoff`. An idle shard's clock stands still, and `old_below` makes up for that.
     pub(in crate::background) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64, old_below: u64) {
-        let oldest = self.oldest;
-        for _ in (self.oldest..self.current).take(MAX_FORGOTTEN_AT_ONCE) {
-            let Record { unix_ms, shard_clock, .. } = record(state, slot, self.oldest);
+        let oldest = self.0.oldest;
+        for _ in (self.0.oldest..self.0.current).take(MAX_FORGOTTEN_AT_ONCE) {
+            let Ending { unix_ms, shard_clock, .. } = record(state, slot, self.0.oldest);
             let age = Duration::from_nanos(state.totals.clock.saturating_sub(shard_clock));
             if unix_ms >= cutoff || age < KEPT_FOR && shard_clock >= old_below {
                 break;
             }
             self.forget_oldest(state, slot);
         }
-        if self.oldest == oldest {
+        if self.0.oldest == oldest {
             return;
         }
         // The count alone must not keep a page for every path that was ever used.
         let cells = &state.pages[slot].cells;
-        if self.oldest == self.current && cells.get(EXISTS).is_none() && cells.get(OUTPUTS).is_none() {
+        if self.0.oldest == self.0.current && cells.get(EXISTS).is_none() && cells.get(OUTPUTS).is_none() {
             state.write(slot, Write::Remove(INCARNATIONS));
-            raise_first_incarnation(state, self.current);
+            raise_first_incarnation(state, self.0.current);
         } else {
             self.store(state, slot);
         }
     }
 
     fn forget_oldest(&mut self, state: &mut State, slot: Slot) {
-        assert!(self.oldest < self.current, "only an incarnation that has ended can be forgotten");
-        self.forgotten_before = record(state, slot, self.oldest).end.next;
-        state.write(slot, Write::Remove(&key(self.oldest)));
-        self.oldest += 1;
+        assert!(self.0.oldest < self.0.current, "only an incarnation that has ended can be forgotten");
+        self.0.forgotten_before = record(state, slot, self.0.oldest).end.next;
+        state.write(slot, Write::Remove(&key(self.0.oldest)));
+        self.0.oldest += 1;
     }
 }
 
@@ -204,11 +170,9 @@ pub(crate) fn note_restore(state: &mut State) {
     raise_first_incarnation(state, 1);
 }
 
-/// The latest [`Arrival`] at the path, as it is stored.
-#[inline]
-fn stored_arrival(cells: &Cells) -> Option<&[u8]> {
-    let own = cells.get(INCARNATIONS).and_then(|cell| postcard::take_from_bytes::<Incarnations>(cell).ok());
-    own.map(|(_, rest)| rest).filter(|rest| !rest.is_empty()).or_else(|| cells.get(RESTORED_ARRIVAL))
+fn latest_arrival(page: Records<'_>) -> Option<Arrival> {
+    let own = page.read::<KnownIncarnations>(INCARNATIONS).and_then(|known| known.after_forgotten);
+    own.or_else(|| page.read(RESTORED_ARRIVAL))
 }
 
 fn leads_to_a_context(cells: &Cells) -> bool {
@@ -216,8 +180,8 @@ fn leads_to_a_context(cells: &Cells) -> bool {
 }
 
 /// The [`RESTORED_ARRIVAL`] cell that a backup of this page has.
-pub(crate) fn arrival_for_backup(cells: &Cells) -> Option<&[u8]> {
-    stored_arrival(cells).filter(|_| leads_to_a_context(cells))
+pub(crate) fn arrival_for_backup(page: Records<'_>) -> Option<Arrival> {
+    latest_arrival(page).filter(|_| leads_to_a_context(&page))
 }
 
 /// Drops a backup's arrival once its context is gone. The next to come is noted anew.
@@ -230,12 +194,12 @@ pub(in crate::background) fn forget_restored_arrival(state: &mut State, slot: Sl
 
 /// Whether the `addressee` may be a context that the path has forgotten. It is then none that has come since.
 #[inline]
-pub(in crate::background) fn may_be_forgotten(cells: &Cells, addressee: &Addressee, now_ms: u64) -> bool {
+pub(in crate::background) fn may_be_forgotten(page: Records<'_>, addressee: &Addressee, now_ms: u64) -> bool {
     let Some(sent) = addressee.postmark() else { return false };
     if matches!(addressee, Addressee::Forgotten(_)) {
         return true;
     }
-    let Some(Ok(Arrival { unix_ms, memory_ms })) = stored_arrival(cells).map(decode) else { return false };
+    let Some(Arrival { unix_ms, memory_ms }) = latest_arrival(page) else { return false };
     let known_ms = match *addressee {
         Addressee::Restored(_, restored_ms) if restored_ms <= unix_ms => return true,
         Addressee::Vouched(_, vouched_ms) => vouched_ms,
@@ -245,41 +209,33 @@ pub(in crate::background) fn may_be_forgotten(cells: &Cells, addressee: &Address
 }
 
 /// The identities of the contexts that are still known to have been deleted at the path. It is 0 where none was recorded.
-pub(in crate::background) fn deletions(cells: &Cells) -> impl Iterator<Item = u64> {
-    let ends = cells.scan(END).filter_map(|(_, cell)| decode_end(cell).ok());
-    ends.filter(|(record, _)| record.end.moved_to.is_none()).map(|(_, identity)| identity)
+pub(in crate::background) fn deletions(page: Records<'_>) -> impl Iterator<Item = u64> {
+    page.read_all::<Ending>(END).filter(|(_, it)| it.end.moved_to.is_none()).map(|(_, it)| it.identity)
 }
 
-fn decode_end(cell: &[u8]) -> Result<(Record, u64), Damaged> {
-    decode(cell).or_else(|_| decode(cell).map(|record| (record, 0)))
-}
-
-/// When the latest context left the path, if that is still known: by the shard's clock, and in Unix ms.
-pub(crate) fn last_end(cells: &Cells) -> Option<(u64, u64)> {
-    let Incarnations { current, .. } = decode(cells.get(INCARNATIONS)?).ok()?;
-    let Record { shard_clock, unix_ms, .. } = decode(cells.get(&key(current.checked_sub(1)?))?).ok()?;
-    Some((shard_clock, unix_ms))
+/// How the latest context left the path, if that is still known.
+pub(crate) fn last_ending(page: Records<'_>) -> Option<Ending> {
+    let KnownIncarnations { current, oldest, .. } = page.read(INCARNATIONS)?;
+    page.read(&key((oldest..current).next_back()?))
 }
 
 /// When the context that a restore is bringing back was deleted at this address, in Unix ms, if that is still known.
-pub(crate) fn time_of_deletion(state: &mut State, slot: Slot) -> Option<u64> {
-    let Incarnations { current, oldest, .. } = Incarnations::load(state, slot);
-    let cells = &state.pages[slot].cells;
-    let (last, identity): (Record, u64) = decode(cells.get(&key((oldest..current).next_back()?))?).ok()?;
-    (identity == identity_of(cells) && last.end.moved_to.is_none()).then_some(last.unix_ms)
+pub(crate) fn time_of_deletion(page: Records<'_>) -> Option<u64> {
+    let last = last_ending(page).filter(|last| last.identity != 0 && last.identity == identity_of(&page))?;
+    last.end.moved_to.is_none().then_some(last.unix_ms)
 }
 
 /// Whether the context with this identity is still known to have been deleted at this address.
-pub(crate) fn was_deleted(cells: &Cells, identity: u64) -> bool {
-    let ends = cells.scan(END).filter_map(|(_, cell)| decode::<(Record, u64)>(cell).ok());
-    ends.filter(|(_, of)| *of == identity).last().is_some_and(|(record, _)| record.end.moved_to.is_none())
+pub(crate) fn was_deleted(page: Records<'_>, identity: u64) -> bool {
+    let own = page.read_all::<Ending>(END).filter(|(_, it)| it.identity == identity);
+    own.last().is_some_and(|(_, it)| it.end.moved_to.is_none())
 }
 
 fn key(incarnation: u64) -> Key {
     join(&[END, &incarnation.to_be_bytes()])
 }
 
-fn record(state: &mut State, slot: Slot, incarnation: u64) -> Record {
-    let record = decode(state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default());
-    state.checked(record)
+/// The end of an incarnation that is kept.
+fn record(state: &State, slot: Slot, incarnation: u64) -> Ending {
+    state.checked(Ending::from_cell(state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default()))
 }

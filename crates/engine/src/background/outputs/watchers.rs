@@ -96,14 +96,14 @@ impl Outputs {
         watched.gateways.push(Lease { gateway: from, ends: core.now.moment + LEASE, shuns_relays });
         watched.last_renewed = core.now.moment;
 
-        let (counter, incarnations) = (output_counter(core, slot), Incarnations::load(&mut core.state, slot));
+        let (counter, incarnations) = (output_counter(core, slot), Incarnations::load(&core.state, slot));
         let (current, next) = (incarnations.current(), counter.emitted + 1);
         let number = match (incarnation, wanted) {
             (Some(number), _) => number,
-            (None, Some(wanted)) => incarnations.containing(&mut core.state, slot, wanted),
+            (None, Some(wanted)) => incarnations.containing(&core.state, slot, wanted),
             (None, None) => current,
         };
-        let incarnation = incarnations.describe(&mut core.state, slot, number);
+        let incarnation = incarnations.describe(&core.state, slot, number);
         let oldest = counter.oldest().max(incarnation.first);
         let first = wanted.map_or(next, |wanted| wanted.max(oldest));
         let end = incarnation.end.as_ref().map_or(next, |end| end.next);
@@ -121,6 +121,6 @@ fn existence(core: &mut Core, slot: Slot, incarnations: &Incarnations) -> Existe
     } else if page.path.is_root() || page.cells.get(EXISTS).is_some() {
         Existence::Exists
     } else {
-        Existence::Missing(incarnations.last_moved_to(&mut core.state, slot))
+        Existence::Missing(incarnations.last_moved_to(&core.state, slot))
     }
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use loom_units::Moment;
 
-use super::stored::Need;
 use super::{Stage, TaskStep, Tasks};
 use crate::addressee::Addressee;
 use crate::background::Receiver;
 use crate::core::Core;
 use crate::message::{BetweenShards, StrayResult};
+use crate::records::Need;
 use crate::task::TaskRef;
 
 /// How long a shard keeps a result whose task may be about to arrive.
@@ -49,14 +49,14 @@ impl Tasks {
         let is_moving = state.frozen_by(context.as_str()).is_some() || state.arriving_by(context).is_some();
         if !is_moving && !self.unexamined.contains(context) && !self.arriving.contains(context) {
             let Some(slot) = state.open(context) else { return pass_on(core, found) };
-            let page = &state.pages[slot];
-            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, context, &found.addressee, latest_ms) {
+            let page = state.records(slot);
+            if let Receiver::Moved(redirect) = Receiver::of(page, context, &found.addressee, latest_ms) {
                 (found.task.context, found.addressee) = (redirect.to, redirect.journey.into());
                 found.redirects = 0;
                 return self.strays.push_back(ResultToForward { found, until });
             }
             // An event that brings the context here may not have been resolved on this shard yet.
-            if page.locks.is_empty() {
+            if state.pages[slot].locks.is_empty() {
                 return;
             }
         }

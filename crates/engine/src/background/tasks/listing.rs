@@ -6,7 +6,7 @@ use std::ops::Bound;
 use loom_protocol::{Encoding, Path, Payload};
 use serde::{Deserialize, Serialize};
 
-use super::stored::StoredTask;
+use crate::records::StoredTask;
 use crate::state::State;
 use crate::task::{ORPHANED, TaskKey, TaskRef};
 
@@ -78,7 +78,7 @@ pub(super) fn list(
             continue;
         }
         let Some(slot) = state.open(&id.context) else { continue };
-        let cells = &state.pages[slot].cells;
+        let cells = state.records(slot);
         let Some(task) = StoredTask::find(cells, id.key) else { continue };
         if listing.tasks.last().is_none_or(|last| last.id.context != id.context) {
             opened_bytes += cells.bytes();

@@ -11,7 +11,6 @@ mod arrivals;
 mod forwarding;
 mod listing;
 mod queue;
-mod stored;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,14 +25,13 @@ use self::arrivals::Arrivals;
 use self::forwarding::ResultToForward;
 pub use self::listing::{ParkedTask, TaskListing};
 use self::queue::Queue;
-pub(crate) use self::stored::StoredTask;
-use self::stored::{Need, Pause};
 use super::postponed::{Postponed, Work};
 use crate::addressee::Journey;
 use crate::core::Core;
 use crate::fair_share::fair_share;
 use crate::lifetime::Dates;
 use crate::limits;
+use crate::records::{Need, Pause, StoredTask, task_keys};
 use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::TASK_INDEX_PAGE;
 use crate::state::{Damaged, Log, Slot, State, Subtree, read_paths};
@@ -212,12 +210,12 @@ impl Tasks {
     pub(super) fn note_change(&mut self, core: &mut Core, slot: Slot, key: TaskKey, is_new: bool) {
         let state = &mut *core.state;
         let task = TaskRef { context: state.pages[slot].path.clone(), key };
-        if stored::keys(&state.pages[slot].cells).next().is_none() {
+        if task_keys(&state.pages[slot].cells).next().is_none() {
             unindex(&task.context, &mut state.log);
         } else if is_new {
             index(&task.context, &mut state.log);
         }
-        let stored = StoredTask::find(&state.pages[slot].cells, key);
+        let stored = StoredTask::find(state.records(slot), key);
         if let Some(StoredTask { kind, parked: Some(why), .. }) = stored
             && core.now.moment >= self.next_warning
         {
@@ -362,7 +360,7 @@ impl Tasks {
             return;
         }
         let Some(slot) = state.open(&context) else { return unindex(&context, &mut state.log) };
-        let keys = Vec::from_iter(stored::keys(&state.pages[slot].cells));
+        let keys = Vec::from_iter(task_keys(&state.pages[slot].cells));
         if keys.is_empty() {
             unindex(&context, &mut state.log);
         }
@@ -374,7 +372,7 @@ impl Tasks {
     /// Makes what is known of a task agree with its cell.
     fn follow_cell(&mut self, core: &Core, slot: Slot, task: TaskRef) {
         let state = &*core.state;
-        let stored = StoredTask::find(&state.pages[slot].cells, task.key);
+        let stored = StoredTask::find(state.records(slot), task.key);
         if self.entries.get(&task).is_some_and(|entry| Some(entry.need) == stored.as_ref().map(StoredTask::need)) {
             return;
         }
@@ -430,7 +428,7 @@ impl Tasks {
     fn start_try(&mut self, core: &mut Core, task: TaskRef, spec: TaskSpec) {
         let slot = core.state.open(&task.context);
         // The cell is missing only if its page could not be read.
-        let Some(stored) = slot.and_then(|slot| StoredTask::find(&core.state.pages[slot].cells, task.key)) else {
+        let Some(stored) = slot.and_then(|slot| StoredTask::find(core.state.records(slot), task.key)) else {
             return self.forget(&task);
         };
         let (since, deadline_ms) = (stored.since(), spec.deadline.as_millis().try_into().unwrap_or(u64::MAX));
@@ -444,7 +442,7 @@ impl Tasks {
             return self.await_other_build(core, &task, spec.name, why);
         }
         let (input, number, interest) = (stored.input.to_vec(), core.random.next_u64(), Arc::new(()));
-        let journey = slot.and_then(|slot| Journey::of_resident(&core.state.pages[slot].cells, &task.context));
+        let journey = slot.and_then(|slot| Journey::of_resident(core.state.records(slot), &task.context));
         let id = TryId { task: task.clone(), number, context: journey.map(|journey| journey.id) };
         let order = TaskTry { id, spec, input, ordinal: stored.ordinal, interest: Arc::downgrade(&interest) };
         #[cfg(feature = "planted")]

@@ -62,13 +62,15 @@ impl OutgoingMove {
             }
             // Only a long page is taken apart, so that no chunk is much larger than the others. Those wait for the window.
             if run.len() <= CHUNK_BYTES {
-                core.state.log.capture_of(self.attempt).copy(&key, &run);
+                let (capture, damage) = core.state.log.capture_to_fill(self.attempt);
+                capture.copy(&key, &run, damage);
             } else {
                 for write in writes(&run).flatten() {
                     if core.state.log.capture_of(self.attempt).batch.len() >= CHUNK_BYTES {
                         self.make_chunk(core, None);
                     }
-                    core.state.log.capture_of(self.attempt).write(&key, write);
+                    let (capture, damage) = core.state.log.capture_to_fill(self.attempt);
+                    capture.write(&key, write, damage);
                 }
             }
             self.send_full_chunk(core);
@@ -97,12 +99,12 @@ fn into_sorted_puts(run: Vec<u8>) -> Result<Vec<u8>, Damaged> {
 /// then, so a long page can take many turns.
 fn copy_cells(state: &mut State, attempt: AttemptId, path: &Path, from: &[u8]) -> Option<Key> {
     let (slot, page) = (state.open(path)?, page_key(path));
-    let capture = state.log.capture_of(attempt);
+    let (capture, damage) = state.log.capture_to_fill(attempt);
     for (key, value) in state.pages[slot].cells.scan_from(from) {
         if capture.batch.len() >= CHUNK_BYTES {
             return Some(key.into());
         }
-        capture.write(&page, Write::Put(key, value));
+        capture.write(&page, Write::Put(key, value), damage);
     }
     None
 }

@@ -28,7 +28,7 @@ impl Scope {
 
     pub(super) fn has_seen_deletion_of(&self, id: u64) -> bool {
         let (run, slot) = self.own_page();
-        was_deleted(run.cells(slot), id)
+        was_deleted(run.records(slot), id)
     }
 
     pub(super) fn link(&self, link: Link, application: &dyn Application) -> Result<Vec<u8>, Failure> {

@@ -6,15 +6,13 @@
 use loom_protocol::backup::{self, Extent, Import, Restore};
 use loom_protocol::{Path, visit};
 
-use crate::background::{
-    Pending, StoredTask, Timer, dead_letter_of, doubt_about, marked_letter, replay_of_letter, restored_forwarding,
-    shares_after_write, time_of_deletion,
-};
+use crate::background::{dead_letter_of, doubt_about, restored_forwarding, shares_after_write, time_of_deletion};
+use crate::records::{DeadLetterTally, Forwarding, Pending, Record, Stored, StoredLetter, StoredTask, Timer};
 use crate::replay::Replay;
 use crate::run::Run;
 use crate::state::layout::{
-    DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, MAY_BE_UNDONE,
-    REPEATED_UPGRADE, STILL_SENT, TASK, TIMER, UNDONE, VERSION_FIELD, decode, encode,
+    CellKind, DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, MAY_BE_UNDONE,
+    REPEATED_UPGRADE, STILL_SENT, TASK, TIMER, UNDONE, VERSION_FIELD,
 };
 use crate::state::manifest::version_in;
 use crate::state::{Kind, Slot};
@@ -33,8 +31,6 @@ pub(super) struct Undone {
     stopped_ms: Option<u64>,
     /// The clock of the backup's stamp.
     clock: u64,
-    /// See [`Import::has_arrivals`].
-    has_arrivals: bool,
     /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
     has_gone_on_elsewhere: bool,
 }
@@ -47,7 +43,6 @@ impl Undone {
             begun_ms: import.at,
             stopped_ms: import.stopped_at,
             clock: import.stamp.clock,
-            has_arrivals: import.has_arrivals,
         }
     }
 
@@ -63,7 +58,7 @@ impl Undone {
 
 impl Run {
     /// The cell with a mark, if it holds work that may have been done since. Every restored cell passes here.
-    pub(super) fn marked(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
+    pub(super) fn marked(&self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Stored> {
         let here = self.marked_within(slot, key, cell, undone);
         // A follow-up is marked whenever its sender was deleted.
         if !undone.has_gone_on_elsewhere || key.starts_with(FOLLOW_UP) {
@@ -73,39 +68,43 @@ impl Run {
         self.marked_within(slot, key, here.as_deref().unwrap_or(cell), &elsewhere).or(here)
     }
 
-    fn marked_within(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
-        let (border, ended_ms) = (&undone.border, undone.ended_ms(self.conditions.latest_ms));
-        if let Some(name) = key.strip_prefix(TIMER) {
-            let deleted_ms = time_of_deletion(&mut self.state, slot).filter(|_| undone.is_in_place());
-            let last_due_ms = deleted_ms.unwrap_or(u64::MAX).min(ended_ms).saturating_add(CLOCKS_DIFFER_MS);
-            let timer = decode::<Timer>(cell).ok()?;
-            // A visit may have ended at any time since the backup, whatever clock has dated it.
-            let began_ms = visit::ticket_of_timer(name).and_then(visit::beginning_of);
-            let due_ms = began_ms.map_or(timer.due, |ms| ms.min(undone.begun_ms.unwrap_or(ms)).min(last_due_ms));
-            if due_ms > last_due_ms {
-                return None;
+    fn marked_within(&self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Stored> {
+        let (border, ended_ms, page) =
+            (&undone.border, undone.ended_ms(self.conditions.latest_ms), self.state.records(slot));
+        match CellKind::of(key) {
+            CellKind::Timer => {
+                let deleted_ms = time_of_deletion(page).filter(|_| undone.is_in_place());
+                let last_due_ms = deleted_ms.unwrap_or(u64::MAX).min(ended_ms).saturating_add(CLOCKS_DIFFER_MS);
+                let timer: Timer = page.damage.read(cell)?;
+                // A visit may have ended at any time since the backup, whatever clock has dated it.
+                let began_ms = visit::ticket_of_timer(&key[TIMER.len()..]).and_then(visit::beginning_of);
+                let due_ms = began_ms.map_or(timer.due, |ms| ms.min(undone.begun_ms.unwrap_or(ms)).min(last_due_ms));
+                if due_ms > last_due_ms {
+                    return None;
+                }
+                let replay = Replay::new(border, due_ms, ended_ms.saturating_add(CLOCKS_DIFFER_MS));
+                Some(Timer { replay: Replay::join(timer.replay, replay), ..timer }.to_cell())
             }
-            let replay = Replay::new(border, due_ms, ended_ms.saturating_add(CLOCKS_DIFFER_MS));
-            Some(encode(&Timer { replay: Replay::join(timer.replay, replay), ..timer }).into_vec())
-        } else if key.starts_with(FOLLOW_UP) {
-            Some(Pending::decode(cell).ok()?.undone(border, ended_ms).encode())
-        } else if key.starts_with(TASK) {
-            let orphan = self.state.pages[slot].cells.get(&TaskKey::of_cell(key)?.orphan_cell());
-            let orphan = orphan.filter(|_| undone.is_in_place());
-            // One that the deletion has left had not ended, unless it had before an earlier restore.
-            let replay = orphan.map_or_else(|| self.replay_since_backup(undone), |it| StoredTask::decode(it).replay);
-            let mut task = StoredTask::decode(cell);
-            task.replay = Replay::join(task.replay, replay);
-            Some(task.encode())
-        } else if key.starts_with(DEAD_LETTER) {
-            let cells = &self.state.pages[slot].cells;
-            // One that is still here has not been retried, unless a restore has brought it back.
-            let kept = cells.get(key).filter(|_| undone.is_in_place());
-            let is_untouched = kept.is_some() && cells.get(&doubt_about(key)).is_none();
-            let replay = self.replay_since_backup(undone).filter(|_| !is_untouched);
-            marked_letter(cell, Replay::join(kept.and_then(replay_of_letter), replay)?)
-        } else {
-            None
+            CellKind::FollowUp => Some(page.damage.read::<Pending>(cell)?.undone(border, ended_ms).to_cell()),
+            CellKind::Task => {
+                let orphan =
+                    page.read::<StoredTask<'_>>(&TaskKey::of_cell(key)?.orphan_cell()).filter(|_| undone.is_in_place());
+                // One that the deletion has left had not ended, unless it had before an earlier restore.
+                let replay = orphan.map_or_else(|| self.replay_since_backup(undone), |orphan| orphan.replay);
+                let task: StoredTask<'_> = page.damage.read(cell)?;
+                Some(StoredTask { replay: Replay::join(task.replay, replay), ..task }.to_cell())
+            }
+            CellKind::DeadLetter => {
+                // One that is still here has not been retried, unless a restore has brought it back.
+                let kept = page.read::<StoredLetter>(key).filter(|_| undone.is_in_place());
+                let is_untouched = kept.is_some() && page.get(&doubt_about(key)).is_none();
+                let replay = self.replay_since_backup(undone).filter(|_| !is_untouched);
+                let replay = Replay::join(kept.and_then(|kept| kept.pending.ties.replay), replay)?;
+                let mut letter: StoredLetter = page.damage.read(cell)?;
+                letter.pending.ties.replay = Replay::join(letter.pending.ties.replay, Some(replay));
+                Some(letter.to_cell())
+            }
+            _ => None,
         }
     }
 
@@ -122,10 +121,10 @@ impl Run {
     pub(super) fn mark_upgrade(&mut self, slot: Slot, undone: &Undone) {
         let (path, cells) = (&self.state.pages[slot].path, &self.state.pages[slot].cells);
         let exists = path.is_root() || cells.get(EXISTS).is_some();
-        let earlier = cells.get(REPEATED_UPGRADE).and_then(|cell| decode(cell).ok());
+        let earlier = self.state.records(slot).read(REPEATED_UPGRADE).map(Box::new);
         if exists && version_in(cells.get(&VERSION_FIELD.prefix())) < self.builds.latest_version(path) {
             if let Some(replay) = Replay::join(earlier, self.replay_since_backup(undone)) {
-                self.write(slot, Kind::Put, REPEATED_UPGRADE, &encode(&replay));
+                self.write(slot, Kind::Put, REPEATED_UPGRADE, &replay.to_cell());
             }
         } else if earlier.is_some() {
             self.write(slot, Kind::Remove, REPEATED_UPGRADE, &[]);
@@ -157,18 +156,12 @@ impl Run {
         self.mark_upgrade(slot, undone);
     }
 
-    pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore, undone: &Undone) {
-        let backup_ms = undone.begun_ms.unwrap_or(u64::MAX);
-        let restored = match Pending::decode(cell) {
-            // Without the directory of names, a restore lists each name as it stands after these changes.
-            Ok(pending) if pending.is_relisting() && !restore.extent.is_whole() => return,
-            Ok(pending) => {
-                let pending = if undone.has_arrivals { pending } else { pending.without_arrivals(backup_ms) };
-                pending.restored_by(restore).loaded_at(self.conditions.likeliest_ms).encode()
-            }
-            // It becomes a dead letter when it is to be sent.
-            Err(_) => cell.to_vec(),
-        };
+    pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore) {
+        // Without the directory of names, a restore lists each name as it stands after these changes.
+        let pending =
+            self.state.log.damage.read::<Pending>(cell).filter(|it| !it.is_relisting() || restore.extent.is_whole());
+        let Some(pending) = pending else { return };
+        let restored = pending.restored_by(restore).loaded_at(self.conditions.likeliest_ms).to_cell();
         // It may have been rejected here since the backup, and must not be both sent and kept.
         self.write_dead_letter(slot, &dead_letter_of(key), None);
         if self.state.pages[slot].cells.get(&doubt_about(key)).is_some() {
@@ -182,11 +175,11 @@ impl Run {
 
     /// Stores or removes a dead letter, and keeps their tally and its caller's share.
     fn write_dead_letter(&mut self, slot: Slot, key: &[u8], stored: Option<&[u8]>) {
-        let cells = &self.state.pages[slot].cells;
+        let cells = self.state.records(slot);
         if stored.is_none() && cells.get(key).is_none() {
             return;
         }
-        let tally = DeadLetterTally::after_write(cells, key, stored).map(|tally| encode(&tally));
+        let tally = DeadLetterTally::after_write(cells, key, stored).map(|tally| tally.to_cell());
         let shares = shares_after_write(cells, key, stored);
         let shares = shares.iter().map(|(share, bytes)| (&share[..], bytes.as_deref()));
         for (key, value) in [(key, stored), (DEAD_LETTER_TALLY, tally.as_deref())].into_iter().chain(shares) {
@@ -200,9 +193,10 @@ impl Run {
             self.write_orphan(slot, key, None);
         }
         // The old cluster may have finished it since, so long ago that the outside has forgotten its key.
-        let (task, now_ms) = (StoredTask::decode(cell), self.job.facts.time_ms);
+        let Some(task) = self.state.log.damage.read::<StoredTask<'_>>(cell) else { return };
+        let now_ms = self.job.facts.time_ms;
         let task = if task.is_parked() { task } else { task.park("it was restored from a backup", now_ms) };
-        self.write(slot, Kind::Put, &key.cell(), &task.encode());
+        self.write(slot, Kind::Put, &key.cell(), &task.to_cell());
     }
 
     /// Dead letters never expire. So in place, one that is gone has been retried or discarded.
@@ -224,7 +218,8 @@ impl Run {
         let mark = |(key, cell): (&[u8], &[u8])| {
             let is_later = key.last_chunk().is_some_and(|number| u64::from_be_bytes(*number) > undone.clock);
             // One that has come through a restore may be of another history than the backup's, whatever its number.
-            let is_repeat = replay_of_letter(cell).is_some();
+            let is_repeat =
+                self.state.log.damage.read(cell).is_some_and(|it: StoredLetter| it.pending.ties.replay.is_some());
             // Another cluster's clock does not tell. Those that its backup has are marked as repeats when they are loaded.
             let is_lacking = is_later || (undone.has_gone_on_elsewhere && !is_repeat);
             let doubt = doubt_about(key);
@@ -238,8 +233,9 @@ impl Run {
     }
 
     pub(super) fn import_forwarding(&mut self, slot: Slot, key: &[u8], cell: &[u8], extent: &Extent) {
-        if let Some((key, cell)) = restored_forwarding(&self.state.pages[slot].cells, key, cell, extent) {
-            self.write(slot, Kind::Put, &key, &cell);
+        let left = self.state.log.damage.read::<Forwarding>(cell).and_then(|left| left.journey);
+        if let Some(key) = restored_forwarding(self.state.records(slot), key, left, extent) {
+            self.write(slot, Kind::Put, &key, cell);
         }
     }
 }

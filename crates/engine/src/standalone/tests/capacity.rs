@@ -4,7 +4,7 @@ use loom_pages::Write;
 
 use super::bench::*;
 use super::*;
-use crate::background::StoredTask;
+use crate::records::{Record, StoredTask};
 use crate::task::TaskKey;
 use crate::{CallKind, LogLimits, MemoryLimits, Reach};
 
@@ -161,7 +161,7 @@ fn shares_left_after(alter: impl Fn(&mut crate::state::State, crate::state::Slot
     assert_eq!(cells.len(), 4);
     for cell in cells {
         let cells = &mut world.shards[0].engine.parts.core.state.pages[root].cells;
-        let parked = StoredTask::decode(cells.get(&cell).unwrap()).park("", 0).encode();
+        let parked = StoredTask::from_cell(cells.get(&cell).unwrap()).unwrap().park("", 0).to_cell();
         cells.apply(Write::Put(&cell, &parked));
         let task = TaskRef { context: Path::root(), key: TaskKey::of_cell(&cell).unwrap() };
         assert!(matches!(world.remedy_task(&task, TaskRemedy::Discard), Outcome::Ok(..)));
@@ -175,7 +175,7 @@ fn shares_left_after(alter: impl Fn(&mut crate::state::State, crate::state::Slot
 fn forget_callers(state: &mut crate::state::State, root: crate::state::Slot) {
     let cells = &mut state.pages[root].cells;
     for key in Vec::from_iter(cells.scan(layout::TASK).map(|(key, _)| key.to_vec())) {
-        cells.apply(Write::Put(&key, &StoredTask::new("task", &[], crate::Dates::default()).encode()));
+        cells.apply(Write::Put(&key, &StoredTask::new("task", &[], crate::Dates::default()).to_cell()));
     }
 }
 

@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::background::DeadLetters;
-use crate::state::layout::{DEAD_LETTER_PAGES, DEAD_LETTER_TALLY, DeadLetterTally};
+use crate::records::{DeadLetterTally, LetterCount, Record};
+use crate::state::layout::{DEAD_LETTER_PAGES, DEAD_LETTER_TALLY};
 
 const SENDERS: u64 = 1000;
 
@@ -11,7 +12,7 @@ fn set_tally(world: &mut Standalone, sender: u64, count: u64) {
     let (state, sender) = (&mut *parts.core.state, format!("/kind:{sender:04}").parse().unwrap());
     let slot = state.open(&sender).unwrap();
     let old = state.pages[slot].cells.get(DEAD_LETTER_TALLY).map(<[u8]>::to_vec);
-    let new = (count > 0).then(|| layout::encode(&DeadLetterTally { count, bytes: 1 }));
+    let new = (count > 0).then(|| DeadLetterTally { count, bytes: 1 }.to_cell());
     state.write(slot, new.as_deref().map_or(Write::Remove(DEAD_LETTER_TALLY), |it| Write::Put(DEAD_LETTER_TALLY, it)));
     parts.background.dead_letters.note_tally(&sender, old.as_deref(), new.as_deref(), &mut state.log);
 }
@@ -26,7 +27,7 @@ fn with_old_count(count: u64) -> Standalone {
     let mut world = world();
     (0..SENDERS).for_each(|sender| set_tally(&mut world, sender, 2));
     let log = &mut world.shards[0].engine.parts.core.state.log;
-    log.write_table(DEAD_LETTER_PAGES, Write::Put(&[], &layout::encode(&count)));
+    log.write_table(DEAD_LETTER_PAGES, Write::Put(&[], &LetterCount { count, is_exact: false }.to_cell()));
     settle(&mut world);
     fail_over(&mut world);
     assert_eq!(world.shards[0].engine.dead_letters(), count);

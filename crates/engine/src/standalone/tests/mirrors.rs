@@ -20,7 +20,7 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
         &mut new,
         &child,
         backup::IMPORT,
-        &Import { stamp, at: None, stopped_at: None, has_arrivals: true, parts, restore: Default::default() },
+        &Import { stamp, at: None, stopped_at: None, parts, restore: Default::default() },
     );
     let mut assembly = Assembly::new(new.now.moment, GATEWAY.0, Path::root(), new.application.views(), 1);
     assert!(new.catch_up(&mut assembly));
@@ -77,14 +77,7 @@ fn a_mirror_of_a_restored_world_starts_above_the_stamps_of_the_worlds_before_it(
         let seen = stamp_of_mirror(&mut world);
         world = world_of(handler);
         world.now.unix_ms += minutes * 60_000;
-        let import = Import {
-            stamp,
-            at: None,
-            stopped_at: None,
-            has_arrivals: true,
-            parts: chunks.concat(),
-            restore: Default::default(),
-        };
+        let import = Import { stamp, at: None, stopped_at: None, parts: chunks.concat(), restore: Default::default() };
         operate(&mut world, &child, backup::IMPORT, &import);
         operate(&mut world, &Path::root(), backup::ADOPT, &child);
         assert!(stamp_of_mirror(&mut world) > seen, "after restore {minutes}");

@@ -63,14 +63,8 @@ fn check_that_it_expires_calls_everywhere(cells: &[(&[u8], &[u8])]) {
 
     let cells = cells.iter().flat_map(|&(key, value)| layout::encode(&Fragment { key, value, is_last: true }));
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: Vec::from_iter(cells).into() };
-    let import = Import {
-        stamp: Stamp::default(),
-        at: None,
-        stopped_at: None,
-        has_arrivals: true,
-        parts: vec![part],
-        restore: Restore::default(),
-    };
+    let import =
+        Import { stamp: Stamp::default(), at: None, stopped_at: None, parts: vec![part], restore: Restore::default() };
     let operator = Caller::new("admin", Role::Operator);
     // A bound expires only what is older than the restore.
     world.now.unix_ms = 1;

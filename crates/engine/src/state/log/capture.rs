@@ -4,7 +4,8 @@ use loom_pages::{Batch, Write, writes};
 use loom_units::{HashMap, HashSet};
 
 use crate::message::AttemptId;
-use crate::state::layout::{DEAD_LETTER_TALLY, DeadLetterTally, EXISTS, Key, OwnPage, is_indexed};
+use crate::records::{Damage, DeadLetterTally};
+use crate::state::layout::{DEAD_LETTER_TALLY, EXISTS, Key, OwnPage, rules_of};
 use crate::state::{Share, Subtree};
 
 /// Copies every write to a subtree that is being moved.
@@ -25,8 +26,8 @@ struct Census {
 }
 
 impl Census {
-    fn note(&mut self, page: OwnPage<'_>, write: Write<'_>) {
-        self.has_indexed |= is_indexed(write.key());
+    fn note(&mut self, page: OwnPage<'_>, write: Write<'_>, damage: &Damage) {
+        self.has_indexed |= rules_of(write.key()).is_indexed;
         let removes = |cell: &[u8]| match write {
             Write::Remove(key) => key == cell,
             Write::Clear(prefix) => cell.starts_with(prefix),
@@ -41,7 +42,7 @@ impl Census {
         if let Write::Put(EXISTS, _) = write {
             self.inhabited.insert(page.key().into());
         } else if let Write::Put(DEAD_LETTER_TALLY, tally) = write {
-            self.dead_letters.insert(page.key().into(), DeadLetterTally::from_cell(Some(tally)).count);
+            self.dead_letters.insert(page.key().into(), damage.read(tally).map_or(0, |it: DeadLetterTally| it.count));
         }
     }
 }
@@ -52,17 +53,17 @@ impl Capture {
     }
 
     /// Takes a whole page, as sorted puts.
-    pub(crate) fn copy(&mut self, page: &[u8], run: &[u8]) {
+    pub(crate) fn copy(&mut self, page: &[u8], run: &[u8], damage: &Damage) {
         self.batch.extend(page, run);
         if let Some(page) = OwnPage::of(page) {
-            writes(run).flatten().for_each(|write| self.census.note(page, write));
+            writes(run).flatten().for_each(|write| self.census.note(page, write, damage));
         }
     }
 
-    pub(crate) fn write(&mut self, page: &[u8], write: Write<'_>) {
+    pub(crate) fn write(&mut self, page: &[u8], write: Write<'_>, damage: &Damage) {
         self.batch.write(page, write);
         if let Some(page) = OwnPage::of(page) {
-            self.census.note(page, write);
+            self.census.note(page, write, damage);
         }
     }
 
@@ -82,18 +83,21 @@ impl Capture {
 
 #[test]
 fn no_cell_of_a_page_of_outputs_or_records_is_counted() {
-    use crate::state::layout::{FOLLOW_UP, RECORD_PAGE, chunk_key, encode, page_key};
+    use crate::records::Record;
+    use crate::state::layout::{FOLLOW_UP, RECORD_PAGE, chunk_key, page_key};
 
     let path: loom_protocol::Path = "/room:a".parse().unwrap();
     let attempt = AttemptId { shard: loom_units::ShardId(1), term: loom_units::Term(1), number: 1 };
-    let (mut capture, tally) = (Capture::new(attempt, Subtree::whole(path.clone())), encode(&(26_u64, 0_u64)));
+    let (mut capture, tally) =
+        (Capture::new(attempt, Subtree::whole(path.clone())), DeadLetterTally { count: 26, bytes: 0 }.to_cell());
+    let damage = Damage::default();
     let mut send = |page: Key| {
         let mut run = Vec::new();
         for key in [EXISTS, FOLLOW_UP, DEAD_LETTER_TALLY] {
-            capture.write(&page, Write::Put(key, &tally));
+            capture.write(&page, Write::Put(key, &tally), &damage);
             Write::Put(key, &tally).encode(&mut run);
         }
-        capture.copy(&page, &run);
+        capture.copy(&page, &run, &damage);
         (capture.contexts(), capture.dead_letters(), capture.has_indexed())
     };
     for number in (0..256).chain(RECORD_PAGE..RECORD_PAGE + 256) {

@@ -243,7 +243,7 @@ impl State {
         let place = self.place_of_balance(account).unwrap_or_else(|| self.accounts.open(account, 0));
         let balance = &mut self.accounts.balances[place];
         let bytes = balance.bytes + new;
-        debug_assert!(bytes >= old || self.damaged, "an account holds the charges of all its records");
+        debug_assert!(bytes >= old || self.log.damage.is_found(), "an account holds the charges of all its records");
         let before = std::mem::replace(&mut balance.bytes, bytes.saturating_sub(old));
         let sum = &mut self.accounts.sums[role_of(account) as usize];
         sum.bytes = sum.bytes + balance.bytes - before;

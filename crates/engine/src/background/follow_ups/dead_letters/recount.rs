@@ -1,15 +1,16 @@
 //! Counts a shard's dead letters anew from their senders' pages, while the shard serves.
 //!
-//! The moves of earlier releases could take an output for a tally, so a count that one of those has stored may be wrong.
+//! That is done for a count that is not [exact](crate::records::LetterCount::is_exact), as after an upgrade.
 
 use loom_protocol::Path;
 use loom_units::HashMap;
 
 use super::sender_of_index_page;
 use crate::core::Core;
+use crate::records::DeadLetterTally;
 use crate::scheduling::time_slice::SLICE;
 use crate::state::Scan;
-use crate::state::layout::{DEAD_LETTER_PAGES, DEAD_LETTER_TALLY, DeadLetterTally};
+use crate::state::layout::DEAD_LETTER_PAGES;
 
 const SENDERS_PER_TURN: usize = 256;
 
@@ -44,7 +45,7 @@ impl Recount {
         for _ in (0..SENDERS_PER_TURN).take_while(|_| !slice.is_over()) {
             let mut listed = std::iter::from_fn(|| scan.next(state)).filter_map(|page| sender_of_index_page(&page));
             let Some((sender, mut loads)) = self.loading.take().or_else(|| Some((listed.next()?, 0))) else {
-                // The count that an arriving subtree brings may be an earlier release's too.
+                // The count that an arriving subtree brings may be no more exact.
                 let is_whole = state.arriving.is_empty();
                 return if is_whole { Progress::Counted(self.counted.values().sum()) } else { Progress::Waiting };
             };
@@ -52,8 +53,7 @@ impl Recount {
                 self.loading = Some((sender, loads));
                 return Progress::Waiting;
             };
-            let tally = slot.and_then(|slot| state.pages[slot].cells.get(DEAD_LETTER_TALLY));
-            self.counted.insert(sender, DeadLetterTally::from_cell(tally).count);
+            self.counted.insert(sender, slot.map_or(0, |slot| DeadLetterTally::of(state.records(slot)).count));
         }
         Progress::HasMore
     }

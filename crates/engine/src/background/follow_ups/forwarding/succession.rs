@@ -2,58 +2,46 @@
 //!
 //! Only an address that is used again has such cells. The newest stays for as long as its context does, however late a follow-up is.
 
-use loom_pages::{Cells, Write};
+use loom_pages::Write;
 use loom_protocol::Path;
-use serde::{Deserialize, Serialize};
 
 use super::latest_departure;
 use crate::addressee::{Commit, Journey, Postmark};
-use crate::state::layout::{Key, SUCCESSION, decode, encode, join};
+use crate::records::{Record, Records, Succession};
+use crate::state::layout::{Key, SUCCESSION, join};
 use crate::state::{Slot, State};
 
-/// What a [`SUCCESSION`] cell holds.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Succession {
-    pub(crate) at: Postmark,
-    /// The id of the context that had the address, unless that has been deleted or forgotten.
-    pub(crate) former: Option<u64>,
-    pub(crate) newcomer: u64,
-}
-
-impl Succession {
-    /// The cell that records it. A run of deletions needs only one.
-    pub(crate) fn into_cell(self, cells: &Cells) -> (Key, Vec<u8>) {
-        let key = match newest_first(cells).next() {
-            Some((key, newest)) if newest.former.is_none() && self.former.is_none() => key.into(),
-            newest => {
-                let number = newest.and_then(|(key, _)| key.last_chunk()).map_or(0, |it| u64::from_be_bytes(*it));
-                join(&[SUCCESSION, &number.wrapping_sub(1).to_be_bytes()])
-            }
-        };
-        (key, encode(&self).into_vec())
+/// The key of the cell that is to record a succession. A run of deletions needs only one.
+pub(crate) fn key_of_succession(page: Records<'_>, new: &Succession) -> Key {
+    match newest_first(page).next() {
+        Some((key, newest)) if newest.former.is_none() && new.former.is_none() => key.into(),
+        newest => {
+            let number = newest.and_then(|(key, _)| key.last_chunk()).map_or(0, |it| u64::from_be_bytes(*it));
+            join(&[SUCCESSION, &number.wrapping_sub(1).to_be_bytes()])
+        }
     }
 }
 
-fn newest_first(cells: &Cells) -> impl Iterator<Item = (&[u8], Succession)> {
-    cells.scan(SUCCESSION).filter_map(|(key, cell)| Some((key, decode(cell).ok()?)))
+fn newest_first(page: Records<'_>) -> impl Iterator<Item = (&[u8], Succession)> {
+    page.read_all(SUCCESSION)
 }
 
 /// The ids of the contexts that are recorded to have come after another.
-pub(super) fn newcomers(cells: &Cells) -> impl Iterator<Item = u64> {
-    newest_first(cells).map(|(_, succession)| succession.newcomer)
+pub(super) fn newcomers(page: Records<'_>) -> impl Iterator<Item = u64> {
+    newest_first(page).map(|(_, succession)| succession.newcomer)
 }
 
 /// The id of the context that is at the address, or else of the last to have gone from there to another owner.
-pub(crate) fn holder(cells: &Cells, path: &Path) -> Option<u64> {
-    Journey::of_resident(cells, path).or_else(|| Some(latest_departure(cells)?.1)).map(|journey| journey.id)
+pub(crate) fn holder(page: Records<'_>, path: &Path) -> Option<u64> {
+    Journey::of_resident(page, path).or_else(|| Some(latest_departure(page)?.journey)).map(|journey| journey.id)
 }
 
 /// The earliest succession that came after `sent`.
 #[inline]
-pub(super) fn first_after(cells: &Cells, path: &Path, sent: &Postmark, now_ms: u64) -> Option<Succession> {
-    let all = newest_first(cells).map(|(_, succession)| succession);
+pub(super) fn first_after(page: Records<'_>, path: &Path, sent: &Postmark, now_ms: u64) -> Option<Succession> {
+    let all = newest_first(page).map(|(_, succession)| succession);
     // A restore may have undone the newest.
-    let standing = all.skip_while(|it| holder(cells, path).is_some_and(|holder| holder != it.newcomer));
+    let standing = all.skip_while(|it| holder(page, path).is_some_and(|holder| holder != it.newcomer));
     let (mut first, mut is_after) = (None, true);
     for succession in standing {
         // A fast clock may date the sending after the newer ones, though it is certain to precede an older one.
@@ -70,29 +58,29 @@ pub(super) fn first_after(cells: &Cells, path: &Path, sent: &Postmark, now_ms: u
 
 /// Completes such a cell that an event across shards has written.
 pub(in crate::background) fn log_commit(state: &mut State, slot: Slot, key: &[u8], commit: Commit) {
-    if let Some(Ok(mut succession)) = state.pages[slot].cells.get(key).map(decode::<Succession>) {
+    if let Some(mut succession) = state.records(slot).read::<Succession>(key) {
         succession.at.commit = Some(commit);
-        state.write(slot, Write::Put(key, &encode(&succession)));
+        state.write(slot, Write::Put(key, &succession.to_cell()));
     }
 }
 
 /// Whether [`forget_old`] will find something to do, though nothing is written to the page.
-pub(in crate::background) fn will_expire(cells: &Cells, path: &Path) -> bool {
-    cells.scan(SUCCESSION).nth(usize::from(holder(cells, path).is_some())).is_some()
+pub(in crate::background) fn will_expire(page: Records<'_>, path: &Path) -> bool {
+    page.scan(SUCCESSION).nth(usize::from(holder(page, path).is_some())).is_some()
 }
 
 /// Drops the successions from before `cutoff`, as far as the batch has room. At an address that is in use the newest of them stays,
 /// and turns away whatever was sent before it.
 pub(in crate::background) fn forget_old(state: &mut State, slot: Slot, cutoff: u64) {
-    let page = &state.pages[slot];
-    let mut all = newest_first(&page.cells).map(|(key, succession)| (Key::from(key), succession)).peekable();
+    let page = state.records(slot);
+    let mut all = newest_first(page).map(|(key, succession)| (Key::from(key), succession)).peekable();
     let Some((_, newest)) = all.peek() else { return };
-    let is_in_use = newest.at.unix_ms >= cutoff || holder(&page.cells, &page.path).is_some();
+    let is_in_use = newest.at.unix_ms >= cutoff || holder(page, &state.pages[slot].path).is_some();
     let mut old = all.skip_while(|(_, succession)| succession.at.unix_ms >= cutoff);
     let kept = if is_in_use { old.next() } else { None };
     let dropped: Vec<Key> = old.map(|(key, _)| key).collect();
     if let Some((key, kept)) = kept.filter(|_| !dropped.is_empty()) {
-        state.write(slot, Write::Put(&key, &encode(&Succession { former: None, ..kept })));
+        state.write(slot, Write::Put(&key, &Succession { former: None, ..kept }.to_cell()));
     }
     for key in dropped.iter().rev() {
         if state.log.is_full() {
