@@ -17,7 +17,7 @@ pub(crate) struct BanArgs {
     /// The subject as handlers see it, with its issuer's prefix if that has one
     subject: String,
     /// For how long, such as 7d. Without it, until `loom unban`
-    #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long = "for", value_name = "TIME", value_parser = loom_durations::parse)]
     duration: Option<Duration>,
 }
 
@@ -49,6 +49,6 @@ pub(crate) async fn list(cluster: &Connection, screen: Screen) -> Result<()> {
 }
 
 fn end_of(ban: &Value) -> String {
-    let time = |ms| humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).to_string();
+    let time = |ms| crate::dates::to_the_second(SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
     ban["until"].as_u64().filter(|&ms| ms < END_OF_DATES_MS).map_or_else(|| "it is lifted".into(), time)
 }

@@ -28,7 +28,7 @@ pub(crate) struct CallArgs {
     #[arg(long)]
     follow: bool,
     /// How long to keep trying
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = loom_durations::parse)]
     timeout: Duration,
 }
 
@@ -61,7 +61,7 @@ pub(crate) struct FindArgs {
     /// Its name, or KIND:NAME
     name: String,
     /// How long to keep trying for a findable kind
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = loom_durations::parse)]
     timeout: Duration,
 }
 

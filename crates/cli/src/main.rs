@@ -6,6 +6,7 @@ mod bans;
 mod build;
 mod change;
 mod connection;
+mod dates;
 mod dead_letters;
 mod delivery;
 mod deploy;

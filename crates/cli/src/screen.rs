@@ -126,7 +126,7 @@ fn cell(value: &Value, form: Form) -> Cell {
         (Form::Ago, Some(unix_ms)) => {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             let age = Duration::from_secs(now.as_secs().saturating_sub(unix_ms as u64 / 1000));
-            Cell::new(format!("{} ago", humantime::format_duration(age)))
+            Cell::new(format!("{} ago", loom_durations::show(age)))
         }
     }
 }

@@ -48,7 +48,7 @@ pub(crate) struct TopArgs {
     #[arg(long, default_value_t = 10)]
     limit: usize,
     /// The time between updates
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2s", value_parser = loom_durations::parse)]
     every: Duration,
     /// Print once and stop, as when the output is not a terminal
     #[arg(long)]

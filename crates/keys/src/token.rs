@@ -46,7 +46,7 @@ pub struct TokenArgs {
     #[arg(long, default_value = "player", value_parser = parse_role)]
     pub role: Role,
     /// How long the token is valid, such as 15m or 30d.
-    #[arg(long, default_value = "12h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "12h", value_parser = loom_durations::parse)]
     pub valid_for: Duration,
 }
 

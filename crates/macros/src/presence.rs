@@ -13,7 +13,7 @@ pub(crate) const DEFAULT_GRACE_MS: u64 = 10_000;
 /// With less than a second, a client could not even change nodes.
 pub(crate) fn grace_ms(meta: &ParseNestedMeta<'_>) -> Result<u64> {
     let text: LitStr = meta.value()?.parse()?;
-    match humantime::parse_duration(&text.value()).map(|grace| grace.as_millis()) {
+    match loom_durations::parse(&text.value()).map(|grace| grace.as_millis()) {
         Ok(ms @ 1000..=3_600_000) => Ok(ms as u64),
         _ => Err(Error::new_spanned(text, "write a time from 1 s to 1 h, such as \"3s\"")),
     }

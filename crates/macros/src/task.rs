@@ -80,7 +80,7 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
 
 fn duration(constant: &TokenStream, meta: &ParseNestedMeta<'_>) -> Result<TokenStream> {
     let text: LitStr = meta.value()?.parse()?;
-    let ms = humantime::parse_duration(&text.value()).ok().and_then(|it| u64::try_from(it.as_millis()).ok());
+    let ms = loom_durations::parse(&text.value()).ok().and_then(|it| u64::try_from(it.as_millis()).ok());
     let Some(ms @ 1..=MAX_MS) = ms else {
         return Err(Error::new_spanned(
             text,

@@ -12,7 +12,6 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use humantime::format_rfc3339_millis;
 
 use super::file::{Header, Reader};
 use super::place::{Entry, Place, date_in, name_of_date};
@@ -121,7 +120,7 @@ impl History {
         }
         let first = self.backups.iter().map(|backup| backup.date).min();
         let first = first.context("it has no folder of backups; name the very place that `backup --to` was given")?;
-        let too_early = || format!("it has no backup that early; its first is of {}", format_rfc3339_millis(first));
+        let too_early = || format!("it has no backup that early; its first is of {}", crate::dates::to_the_ms(first));
         let last = *rivals.first().with_context(too_early)?;
 
         // The command of an earlier release may have gone on after the first era.
@@ -131,7 +130,7 @@ impl History {
         rivals.extend(self.backups.iter().filter(is_before).rfind(|it| !is_early(it.date)));
         if rivals.len() > 1 {
             let name =
-                |it: &&Backup| format!("\n  --at {}, of the cluster {}", format_rfc3339_millis(it.date), it.cluster);
+                |it: &&Backup| format!("\n  --at {}, of the cluster {}", crate::dates::to_the_ms(it.date), it.cluster);
             bail!(
                 "its backups are of several clusters, or are dated by a wrong clock, so choose one:{}",
                 String::from_iter(rivals.iter().map(name))

@@ -31,7 +31,7 @@ pub(crate) async fn inspect(
         anyhow::Ok((header, reader.reader.kinds, parts))
     };
     let (header, kinds, parts) = read.await.with_context(|| format!("can't read {name}"))?;
-    let taken = humantime::format_rfc3339_millis(header.taken());
+    let taken = crate::dates::to_the_ms(header.taken());
     let exists = parts.iter().any(|part| part.exists) || context.is_root() && header.root.is_root();
     ensure!(exists, "the backup of {taken} holds {}, and has no context {context}", header.contents());
     let stored = StoredContext::read(context, &parts, &kinds);

@@ -36,12 +36,12 @@ impl fmt::Display for Entry {
 
 /// Begins the name of each folder and file. Some file systems take no colon.
 pub(super) fn name_of_date(date: SystemTime) -> String {
-    humantime::format_rfc3339_millis(date).to_string().replace(':', "-")
+    crate::dates::to_the_ms(date).replace(':', "-")
 }
 
 pub(super) fn date_in(name: &str) -> Option<SystemTime> {
     let (day, time) = name.split_once('Z')?.0.split_once('T')?;
-    humantime::parse_rfc3339(&format!("{day}T{}Z", time.replace('-', ":"))).ok()
+    chrono::DateTime::parse_from_rfc3339(&format!("{day}T{}Z", time.replace('-', ":"))).ok().map(SystemTime::from)
 }
 
 impl Place {
@@ -161,4 +161,15 @@ pub(super) fn partial_in(directory: &Path) -> io::Result<NamedTempFile> {
     // On a file system without locks, no file seems left.
     let _ = partial.as_file().lock();
     Ok(partial)
+}
+
+/// Places hold backups under these names, and are ordered by them.
+#[test]
+fn the_dates_in_names_are_pinned() {
+    for (ms, name) in [(0, "1970-01-01T00-00-00.000Z"), (1_735_689_607_893, "2025-01-01T00-00-07.893Z")] {
+        let date = SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(ms);
+        assert_eq!(name_of_date(date + std::time::Duration::from_micros(999)), name);
+        assert_eq!(date_in(&format!("{name}-0-2342f1a67b355762-0000000105094e54.backup")), Some(date));
+    }
+    assert_eq!(["notes", "2025-13-01T00-00-07.893Z", "2025-01-01Z"].map(date_in), [None; 3]);
 }

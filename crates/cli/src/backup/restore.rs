@@ -109,7 +109,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     }
     screen.show(&summary(header, totals), |_| {
         // Given to --at, a shorter time would choose the backup before this one.
-        let taken = humantime::format_rfc3339_millis(header.taken());
+        let taken = crate::dates::to_the_ms(header.taken());
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!(
             "{opening} {} with {} contexts{}, as of {taken}.{advice}",
@@ -281,7 +281,7 @@ fn end_of_history(header: &Header, stopped: SystemTime) -> Result<u64> {
     ensure!(
         stopped >= header.taken() || is_rescue,
         "--stopped-at is before the backup, which was taken at {}",
-        humantime::format_rfc3339_millis(header.taken())
+        crate::dates::to_the_ms(header.taken())
     );
     Ok(stopped.max(header.taken()).duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?)
 }

@@ -229,7 +229,7 @@ fn check_series(world: &World, place: &str, variables: &[(&str, &str)]) -> Vec<V
     let written = |round: usize| moments[round].0["written_bytes"].as_u64().unwrap();
     assert!(written(1).max(written(2)) < written(0) / 10, "{:?}", [0, 1, 2].map(written));
 
-    let time = |ms: u64| humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(ms));
+    let time = |ms: u64| crate::date_of(std::time::UNIX_EPOCH + Duration::from_millis(ms));
     for (backup, fields, totals) in &moments {
         let at = time(backup["at"].as_u64().unwrap() + 1);
         let shown = json(world, format!("inspect {player} --from {place} --at {at}"))["fields"].take();
@@ -258,7 +258,7 @@ pub(crate) fn a_directory_takes_only_what_is_new_and_gives_each_moment_back() {
     let player = format!("{}/player:2", room(2));
     loom.ends_with(1, &format!("inspect {player} --from {place}"), "has no context");
     let at = std::time::UNIX_EPOCH + Duration::from_millis(backups[1]["at"].as_u64().unwrap());
-    loom.says(&format!("restore {place} --context {player} --at {}", humantime::format_rfc3339_millis(at)), "Restored");
+    loom.says(&format!("restore {place} --context {player} --at {}", crate::date_of(at)), "Restored");
     assert_eq!(loom.json(&format!("inspect {player}"))["fields"]["gold"], 100);
 
     loom.says(&format!("restore {first} --check"), "is whole");

@@ -275,3 +275,8 @@ fn main() -> ExitCode {
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
+
+/// As `--at` takes it.
+fn date_of(time: std::time::SystemTime) -> String {
+    chrono::DateTime::<chrono::Utc>::from(time).to_rfc3339_opts(chrono::SecondsFormat::Millis, true)
+}

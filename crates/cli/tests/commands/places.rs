@@ -30,7 +30,7 @@ pub(crate) fn a_backup_that_is_dated_ahead_does_not_pass_for_the_newest() {
     let game = Game::with_farms("first", &["a"]);
     let place = game.file("place");
     let first = add(&game, &place);
-    let ahead = humantime::format_rfc3339_millis(SystemTime::now() + Duration::from_mins(30)).to_string();
+    let ahead = crate::date_of(SystemTime::now() + Duration::from_mins(30));
     let (_, rest) = file_of(&first).file_name().unwrap().to_str().unwrap().split_once('Z').unwrap();
     std::fs::rename(file_of(&first), file_of(&first).with_file_name(ahead.replace(':', "-") + rest)).unwrap();
     game.settle("b");

@@ -142,7 +142,7 @@ pub(crate) fn a_timer_that_was_due_after_the_old_cluster_had_stopped_is_no_repea
         game.call(&format!("/farm:a order {}", json!({"file": game.file("provider"), "ms": ms + 2000})));
     });
     let taken = Duration::from_millis(old.loom.json(&format!("restore {file} --check"))["at"].as_u64().unwrap());
-    let stopped = humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + taken);
+    let stopped = crate::date_of(SystemTime::UNIX_EPOCH + taken);
     // The old cluster goes on only to show that the timer is overdue.
     old.awaits_coins("inn", 1);
     let new = Game::with_farms("manor", &[]);
