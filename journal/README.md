@@ -47,6 +47,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A lane's own shards come first](decisions/guests.md): what a failed node's shard may take from its successor.
 
 ### Replication and disks
+- [Versioned records, and one place for old forms](decisions/versioned-records.md): one table of cells, damage that is never absence, and an upgrade through the log.
 - [Copies store pages](decisions/copies-store-pages.md): why the log holds only blind writes. *Replaced in part.*
 - [One adapter around `raft`](decisions/one-adapter-and-local-invariants.md): and why the replica asserts only what is about its own state.
 - [`raft` decides; Loom sends](decisions/raft-as-arbiter.md): which part of the library is used, and times for failover.
@@ -103,6 +104,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Tokens of login services, and keys that change](decisions/tokens-of-login-services.md)
 
 ### Authors and clients
+- [Replacing `humantime` and `smallstr`](decisions/durations-and-short-text.md): the same durations and names, without the advisories.
 - [The authoring API](decisions/authoring-api.md): fields as handles, and ownership checked by the compiler.
 - [State that outlives its code](decisions/state-outlives-code.md): versions and upgrades of stored state. *Replaced in part.*
 - [Finding a context by name](decisions/finding-by-name.md): a directory whose changes commute. *Replaced in part.*
