@@ -115,12 +115,17 @@ impl Dials {
         (target.reached, target.due) = (None, now + if target.is_fellow { RETRY } else { round });
     }
 
-    /// A node that `is_isolated` blames no other for its failed dials.
+    /// A node that `is_isolated` blames no other for its failed dials, so it makes no routine ones. They resume one by one.
     pub(super) fn turn(&mut self, now: Moment, state: &mut State, is_isolated: bool) -> Moment {
         let mut deadline = self.choose(now, state);
+        let mut resume_at = now;
         self.targets.retain(|&id, target| {
             let Some(record) = state.directory.node(id) else { return false };
             target.follow(record);
+            if is_isolated {
+                resume_at = resume_at + DIAL_INTERVAL;
+                target.due = resume_at;
+            }
             if is_isolated || !record.is_up() {
                 target.failing_since = None;
             }

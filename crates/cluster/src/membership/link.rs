@@ -32,6 +32,8 @@ pub(super) struct Pace {
     pub(super) heartbeat: Duration,
     /// However much news there is, a link that has spent its burst sends one message in this time.
     pub(super) price: Duration,
+    /// The least time between two messages, unless the second goes on with the first's story.
+    pub(super) gap: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +52,8 @@ pub(super) struct Link {
     learnt: Vec<(Cursor, Cursor)>,
     owes_answer: bool,
     told_complete: bool,
+    /// The last message had no room for all that there was to tell.
+    is_amid_story: bool,
     last_sent: Option<Moment>,
     /// What the burst, if there is one, has made of the wait between news.
     news_interval: Duration,
@@ -88,7 +92,7 @@ impl Link {
     }
 
     /// When [`Self::poll`] may next have something to send.
-    pub(super) fn due(&self, directory: &Directory, settled: bool, Pace { heartbeat, price }: Pace) -> Moment {
+    pub(super) fn due(&self, directory: &Directory, settled: bool, Pace { heartbeat, price, gap }: Pace) -> Moment {
         let Some(last_sent) = self.last_sent else { return Moment::default() };
         let wait = if !self.is_responsive(last_sent) {
             heartbeat
@@ -101,6 +105,7 @@ impl Link {
         } else {
             heartbeat
         };
+        let wait = if self.is_amid_story { wait } else { wait.max(gap) };
         last_sent + wait.max((self.paid_at - last_sent).saturating_sub(price * MESSAGES_IN_A_BURST))
     }
 
@@ -147,8 +152,14 @@ impl Link {
             resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),
             listening: false,
         };
+        self.is_amid_story = !told_all && !delta.records.is_empty();
         (self.last_sent, self.owes_answer, self.told_complete) = (Some(now), !told_all, delta.complete);
         Some(delta)
+    }
+
+    /// When the news so far will have been paid for. Each message of news moves it.
+    pub(super) fn paid_at(&self) -> Moment {
+        self.paid_at
     }
 
     fn must_speak(&self, settled: bool) -> bool {

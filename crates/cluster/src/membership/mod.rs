@@ -45,7 +45,7 @@ use self_check::SelfCheck;
 use state::State;
 
 /// Between the lanes of a node, heartbeats only mend a lost packet.
-const LANE_PACE: Pace = Pace { heartbeat: Duration::from_secs(1), price: Duration::ZERO };
+const LANE_PACE: Pace = Pace { heartbeat: Duration::from_secs(1), price: Duration::ZERO, gap: Duration::ZERO };
 const FORGETTING_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that has heard nothing newer for this long after its start goes by the directory that it saved.
 const SAVED_SUFFICES_AFTER: Duration = Duration::from_millis(300);

@@ -17,7 +17,13 @@ use super::state::State;
 use crate::{Cursor, Health, ring};
 
 /// A full network makes news, of replicas that come and go. Without a price, that news would keep it full.
-const PACE: Pace = Pace { heartbeat: Duration::from_millis(500), price: Duration::from_millis(250) };
+const PACE: Pace =
+    Pace { heartbeat: Duration::from_millis(500), price: Duration::from_millis(250), gap: Duration::ZERO };
+/// It also makes visits and new neighbours, each with a burst of its own. So the node as a whole has the burst and the price of
+/// four links. Once that is spent, its links speak little more often than their heartbeats.
+const NODE_PRICE: Duration = Duration::from_micros(62_500);
+const NODE_BURST: Duration = Duration::from_secs(4);
+const SPARING_PACE: Pace = Pace { gap: Duration::from_millis(400), ..PACE };
 /// A neighbour that is silent this long is reported down.
 const PATIENCE: Duration = Silence::Down.after();
 /// In a large cluster it is this for each node instead, since a false report costs every one of them two records.
@@ -43,6 +49,8 @@ pub(super) struct Neighbours {
     passed_over: BTreeSet<NodeId>,
     last_searched: Option<NodeId>,
     next_search: Option<Moment>,
+    /// When the news on all links will have been paid for.
+    paid_at: Moment,
 }
 
 #[derive(Debug, Default)]
@@ -101,12 +109,17 @@ impl Neighbours {
         self.accuse_the_silent(now, state);
         let mut deadline = self.choose(now, state).min(self.search(now, state));
         self.peers.retain(|_, peer| peer.on_ring || now < peer.visiting_until.max(peer.listening_until));
+        let pace = if self.paid_at - now > NODE_BURST { SPARING_PACE } else { PACE };
         for (&id, peer) in &mut self.peers {
-            if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, PACE) {
+            let owed = peer.link.paid_at();
+            if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, pace) {
+                if peer.link.paid_at() > owed {
+                    self.paid_at = (self.paid_at.max(now) + NODE_PRICE).min(now + NODE_BURST + PACE.heartbeat);
+                }
                 let listening = peer.on_ring || now < peer.visiting_until;
                 state.send(id, LaneKey::FIRST, Body::Gossip(Delta { listening, ..delta }));
             }
-            deadline = deadline.min(peer.link.due(&state.directory, state.settled, PACE));
+            deadline = deadline.min(peer.link.due(&state.directory, state.settled, pace));
         }
         deadline
     }

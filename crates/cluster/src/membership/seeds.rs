@@ -14,6 +14,9 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const SLOWEST_RETRY: Duration = Duration::from_secs(1);
 /// A list of every node's address must not make every node talk to all: only so many are greeted at a time.
 const GREETINGS_PER_ROUND: usize = 8;
+/// All nodes may lose touch at once, and they have the same few seeds. So in the end a node of a large cluster greets only one in
+/// this time for each node that it knows. The seeds together are then greeted 100 times a second.
+const RETRY_PER_NODE: Duration = Duration::from_millis(10);
 /// After a seed turns out to be another cluster's, the rest get this long to say that they are ours.
 const DOUBT: Duration = Duration::from_millis(1500);
 /// Where neither side has company, the one that has run this much longer is taken to be the real cluster.
@@ -146,7 +149,13 @@ impl Seeds {
             return doubt_ends;
         }
         if now >= self.next_round {
-            let (pause, most) = if has_joined { (SLOWEST_RETRY, 1) } else { (self.retry, GREETINGS_PER_ROUND) };
+            let share = RETRY_PER_NODE * state.directory.nodes().len() as u32;
+            let (pause, most) =
+                if has_joined || (self.retry == SLOWEST_RETRY || self.vouched_for) && share > SLOWEST_RETRY {
+                    (share.max(SLOWEST_RETRY), 1)
+                } else {
+                    (self.retry, GREETINGS_PER_ROUND)
+                };
             self.next_round = now + pause;
             self.retry = (self.retry + self.retry / 2).min(SLOWEST_RETRY);
             let mut greetings = 0;

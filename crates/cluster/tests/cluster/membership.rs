@@ -420,6 +420,21 @@ fn nodes_dial_only_their_fellows_and_at_a_rate_that_does_not_grow_with_the_clust
 }
 
 #[test]
+fn nodes_that_all_hear_nobody_greet_the_seeds_seldom_and_dial_no_fellow() {
+    let mut network = Network::founded(200, 1);
+    network.loss_percent = 100;
+    network.run(4.0);
+    network.nodes.iter_mut().for_each(|node| (node.greetings, node.dials) = (0, Vec::new()));
+    network.run(10.0);
+    let greetings: usize = network.nodes.iter().map(|node| node.greetings).sum();
+    assert!((500..=1100).contains(&greetings), "{greetings} greetings in 10 s");
+    assert!(network.nodes.iter().all(|node| node.dials.is_empty()));
+    network.loss_percent = 0;
+    network.run(5.0);
+    assert!(all_up(&network));
+}
+
+#[test]
 fn a_node_that_joins_a_closed_fork_founds_no_shard_until_that_opens() {
     let mut network = Network::founded(5, 1);
     for node in 0..5 {

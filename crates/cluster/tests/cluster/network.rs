@@ -19,6 +19,7 @@ pub(crate) struct Node {
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
     pub(crate) dials: Vec<NodeId>,
+    pub(crate) greetings: usize,
     /// How far its wall clock is ahead.
     pub(crate) skew_ms: i64,
     /// When its monotonic clock read zero. Unless this is set, all nodes share one.
@@ -173,6 +174,7 @@ impl Network {
                 }
                 Action::Greet(address) => {
                     let seed = address.parse().unwrap();
+                    self.nodes[node].greetings += 1;
                     if self.reaches(node, seed) && self.nodes[node].halted.is_none() {
                         self.wrong_addresses.retain(|&pair| pair != (node, seed) && pair != (seed, node));
                         self.nodes[node].lanes[0].handle_greeted(now, &address, id(seed));

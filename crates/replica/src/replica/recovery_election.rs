@@ -221,6 +221,16 @@ impl Replica {
             && !self.members.is_quorum(|node| tally.voting.contains(&node))
     }
 
+    /// Whether a majority has lately given its status.
+    pub(super) fn hears_most(&self, now: Moment) -> bool {
+        self.members.is_quorum(|node| node == self.host.node || self.recent_status(now, node).is_some())
+    }
+
+    /// Whether a recovery election is needed although a majority answers. It rests on everybody's statuses.
+    pub(super) fn awaits_recovery_among_most(&self, now: Moment) -> bool {
+        self.hears_most(now) && self.needs_recovery_election(&self.tally(now))
+    }
+
     /// Whether some replica that answers is sure to hold each committed entry.
     fn is_within_tolerance(&self, tally: &Tally) -> bool {
         // A voter that is lost would have said no more if it had come back with an empty disk.
