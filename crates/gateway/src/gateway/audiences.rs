@@ -17,14 +17,21 @@ use crate::network::packet::Peer;
 const WATCHERS_PER_LANE: u64 = 256;
 /// A node with so many of a crowd keeps them. Moving them would cost more handshakes than its feed is worth.
 const MIN_HOSTED: u64 = WATCHERS_PER_LANE / 4;
-/// Lanes tell their counts once a second. No plan is made until all have had time for that.
+/// Lanes tell their counts once a second. No plan for more than a few is made until all have had time for that.
 const COMPLETE_AFTER: Duration = Duration::from_millis(1100);
 const COUNT_LASTS: Duration = Duration::from_millis(1500);
+/// While no more than these have been counted, each count is answered at once. Watchers that an outage has scattered may fill the network
+/// until they are back, and their counts may never be complete. If it turns out to be a crowd, only these few have moved in vain.
+const FEW_WATCHERS: u64 = 16;
 /// How many hosts with room a plan names at most.
 const NAMED_HOSTS: usize = 8;
 
 #[derive(Default)]
-pub(super) struct Audiences(HashMap<Path, Audience>);
+pub(super) struct Audiences {
+    audiences: HashMap<Path, Audience>,
+    /// Those with [few](FEW_WATCHERS) watchers whose lanes have asked for a plan in this turn.
+    prompt: Vec<Path>,
+}
 
 struct Audience {
     since: Moment,
@@ -41,13 +48,32 @@ struct Count {
 
 impl Audiences {
     pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.audiences.is_empty()
     }
 
     pub(super) fn note(&mut self, now: Moment, context: Path, lane: Peer, watchers: u32, wants_plan: bool) {
-        let audience =
-            self.0.entry(context).or_insert_with(|| Audience { since: now, size: 0, counts: BTreeMap::new() });
+        let new = || Audience { since: now, size: 0, counts: BTreeMap::new() };
+        let audience = self.audiences.entry(context.clone()).or_insert_with(new);
         audience.counts.insert(lane, Count { watchers: watchers.into(), wants_plan, at: now });
+        if wants_plan && audience.has_few() {
+            self.prompt.push(context);
+        }
+    }
+
+    /// Like [`Self::plan`], for the counts that need not wait for others.
+    #[inline]
+    pub(super) fn plan_promptly(
+        &mut self,
+        leader: Peer,
+        directory: &Directory,
+        mut send: impl FnMut(Peer, &Path, Plan),
+    ) {
+        for context in self.prompt.drain(..) {
+            if let Some(audience) = self.audiences.get_mut(&context).filter(|audience| audience.has_few()) {
+                audience.plan(leader, directory, |lane, plan| send(lane, &context, plan));
+                audience.counts.values_mut().for_each(|count| count.wants_plan = false);
+            }
+        }
     }
 
     /// Gives `send` a plan for each lane that wants one, or has part of a crowd. This lane is `leader`.
@@ -58,7 +84,7 @@ impl Audiences {
         directory: &Directory,
         mut send: impl FnMut(Peer, &Path, Plan),
     ) {
-        self.0.retain(|context, audience| {
+        self.audiences.retain(|context, audience| {
             audience.counts.retain(|_, count| now - count.at < COUNT_LASTS);
             if now - audience.since >= COMPLETE_AFTER {
                 audience.plan(leader, directory, |lane, plan| send(lane, context, plan));
@@ -69,6 +95,12 @@ impl Audiences {
 }
 
 impl Audience {
+    fn has_few(&self) -> bool {
+        // Each count is of a watcher at least, so a crowd's need not be added up.
+        self.size.max(self.counts.len() as u64) <= FEW_WATCHERS
+            && self.counts.values().map(|count| count.watchers).sum::<u64>() <= FEW_WATCHERS
+    }
+
     fn plan(&mut self, leader: Peer, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
         self.size = self.counts.values().map(|count| count.watchers).sum::<u64>().max(self.size * 15 / 16);
         let is_crowd = self.size > WATCHERS_PER_LANE;

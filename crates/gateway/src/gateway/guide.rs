@@ -132,6 +132,9 @@ impl Guide {
                 *leader_hint.borrow_mut() = (via, lane);
             }
         }
+        self.audiences.plan_promptly(uplink.me(), uplink.directory(), |lane, context, plan| {
+            uplink.send_census(lane, context, Census::Plan(plan));
+        });
         if uplink.now() >= self.next_count {
             self.count(uplink, clients, feeds);
         }
