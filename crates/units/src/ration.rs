@@ -21,7 +21,7 @@ pub enum Try {
 /// The tries that wait to be made, each for one `T`, and what may be spent on them.
 #[derive(Debug)]
 pub struct Ration<T> {
-    burst: u32,
+    bursts: [u32; 2],
     price: Duration,
     /// For each kind, when the tries so far will have been paid for.
     paid_at: [Moment; 2],
@@ -35,7 +35,14 @@ impl<T: Copy + Eq + Hash> Ration<T> {
     pub fn new(burst: u32, price: Duration) -> Self {
         assert!(burst > 0, "no try could ever be made");
         let (paid_at, lines, places, tickets) = Default::default();
-        Self { burst, price, paid_at, lines, places, tickets }
+        Self { bursts: [burst; 2], price, paid_at, lines, places, tickets }
+    }
+
+    /// Gives [further](Try::Further) tries a burst of another size.
+    pub fn with_further_burst(mut self, burst: u32) -> Self {
+        assert!(burst > 0, "no further try could ever be made");
+        self.bursts[Try::Further as usize] = burst;
+        self
     }
 
     /// Has `item` wait for a try. If it waits for one of that kind already, it keeps its place.
@@ -81,7 +88,11 @@ impl<T: Copy + Eq + Hash> Ration<T> {
     }
 
     fn due(&self, kind: Try) -> Moment {
-        if self.lines[kind as usize].is_empty() { Moment::NEVER } else { self.paid_but_for(kind, self.burst - 1) }
+        if self.lines[kind as usize].is_empty() {
+            Moment::NEVER
+        } else {
+            self.paid_but_for(kind, self.bursts[kind as usize] - 1)
+        }
     }
 
     /// When all but so many of the tries will have been paid for.

@@ -120,7 +120,7 @@ pub struct Relay {
     pub packet: Vec<u8>,
 }
 
-/// The first three go through another node, and the last two directly.
+/// The first five go through another node, and the last two directly.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Signal {
     /// For the leader of this shard, which has been silent.
@@ -128,6 +128,9 @@ pub enum Signal {
     Echo(ShardId),
     /// The sender now takes this way, and so should the receiver.
     Taken,
+    /// The sender has left this detour, and asks whether all that it has sent there has arrived.
+    Last,
+    Cleared,
     Ping,
     Pong,
 }

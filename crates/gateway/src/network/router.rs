@@ -20,7 +20,7 @@ use loom_engine::{Route, Routes};
 use loom_protocol::Path;
 use loom_units::{HEARTBEAT, HashMap, Moment, NodeId, Ration, ShardId, Silence, Term, Try};
 
-use super::search::{Round, Search};
+use super::search::{FalseAlarms, Round, Search};
 use crate::network::outbox::Outbox;
 use crate::network::packet::{Envelope, LeaderInfo, Peer, Signal};
 
@@ -30,6 +30,8 @@ const INTEREST_LASTS: Duration = Duration::from_secs(2);
 const MAP_EVERY: Duration = Duration::from_secs(1);
 /// This is enough for all the shards of a large node that has failed.
 const ROUNDS_IN_A_BURST: u32 = 32;
+/// Repeats that are answered are free, so few need to be open at once.
+const REPEATS_IN_A_BURST: u32 = 8;
 /// With its answers and probes a round is about a dozen messages, and a whole idle node sends 140 a second.
 const ROUND_PRICE: Duration = Duration::from_millis(750);
 
@@ -44,6 +46,7 @@ pub struct Router {
     /// The shards that wait for a round.
     rounds: Ration<ShardId>,
     rounds_made: u64,
+    false_alarms: FalseAlarms,
     /// When a replica on another node last answered.
     answered_at: Moment,
 }
@@ -107,8 +110,9 @@ impl Router {
             shards,
             changed,
             looks,
-            rounds: Ration::new(ROUNDS_IN_A_BURST, ROUND_PRICE),
+            rounds: Ration::new(ROUNDS_IN_A_BURST, ROUND_PRICE).with_further_burst(REPEATS_IN_A_BURST),
             rounds_made,
+            false_alarms: FalseAlarms::default(),
             answered_at,
         }
     }
@@ -130,7 +134,7 @@ impl Router {
 
     /// The shard that is thought to own `path`. There is always one once the root shard is known.
     #[inline]
-    pub(crate) fn owner(&self, path: &Path) -> Option<ShardId> {
+    pub fn owner(&self, path: &Path) -> Option<ShardId> {
         self.routes.borrow().owner(path)
     }
 
@@ -169,8 +173,13 @@ impl Router {
         });
         contact.last_sent = now;
         if contact.search.is_none() && (expects_answer || contact.leader.is_none()) {
-            contact.search = Some(Search::since(now));
-            self.looks.plan(shard, contact, if contact.leader.is_some() { now + HEARTBEAT } else { now });
+            let search = contact.search.insert(Search::since(now));
+            let mut first_look = now;
+            if contact.leader.is_some() {
+                search.delay = self.false_alarms.delay(now);
+                first_look = now + HEARTBEAT + search.delay / 2;
+            }
+            self.looks.plan(shard, contact, first_look);
         }
         contact.leader.map(|node| Peer(node, shard.lane()))
     }
@@ -180,7 +189,8 @@ impl Router {
     pub fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
         if contact.leader == Some(node) {
-            if contact.search.take().is_some() {
+            if let Some(search) = contact.search.take() {
+                self.false_alarms.note(now, &search);
                 self.routes.borrow_mut().end_silence(shard);
             }
         } else if let Some(search) = &mut contact.search {
@@ -221,7 +231,7 @@ impl Router {
 
     /// A shard that still waits for its first round is judged by how the others' replicas answer.
     fn is_out(&self, contact: &Contact) -> bool {
-        let late = contact.search.as_ref().filter(|search| search.silence >= Silence::Late.after());
+        let late = contact.search.as_ref().filter(|search| search.silence >= Silence::Late.after() + search.delay);
         late.is_some_and(|it| if it.rounds == 0 { self.answered_at <= it.began } else { !it.most_replicas_answer() })
     }
 
@@ -273,7 +283,10 @@ impl Router {
             (contact.term, contact.leader) = (info.term, Some(from));
             // A leader on this node goes on answering for a while when both are cut off.
             let is_over = |search: &mut Search| is_new || from != self.me || search.most_replicas_answer();
-            if contact.search.take_if(is_over).is_some() {
+            if let Some(search) = contact.search.take_if(is_over) {
+                if !is_new {
+                    self.false_alarms.note(now, &search);
+                }
                 self.routes.borrow_mut().end_silence(shard);
             }
         } else if !info.serving && contact.leader == Some(from) {
@@ -323,7 +336,13 @@ impl Router {
     /// Whether the echo of a probe from `node` is still awaited.
     pub fn take_echo(&mut self, shard: ShardId, node: NodeId) -> bool {
         let search = self.shards.get_mut(&shard).and_then(|contact| contact.search.as_mut());
-        search.is_some_and(|it| !it.answered.contains(&node) && it.probed.take_if(|probed| *probed == node).is_some())
+        search.is_some_and(|it| it.probed.take_if(|probed| *probed == node).is_some())
+    }
+
+    /// Whether the shard is late, and `node` has not answered the search for its leader.
+    pub fn is_unheard(&self, shard: ShardId, node: NodeId) -> bool {
+        let search = self.shards.get(&shard).and_then(|contact| contact.search.as_ref());
+        search.is_some_and(|it| it.silence >= Silence::Late.after() && !it.answered.contains(&node))
     }
 
     /// Asks about the shards that are silent, and returns when to look again.
@@ -359,12 +378,12 @@ impl Router {
                 // A look is late only if this lane stood still, and that is not held against the shard.
                 search.engine.excuse_for(now, now - contact.look_at);
                 search.silence = search.engine.silence(now);
-                if now >= search.round_at {
+                if search.wants_round(now, &contact.round) {
                     self.rounds.request(shard, search.next_try(&contact.round));
                 }
                 // The searches that get no round all look again together, which saves turns.
                 let beat = HEARTBEAT.as_nanos() as u64;
-                contact.look_at = Moment((now.0 / beat + 1) * beat);
+                contact.look_at = search.next_look(now, Moment((now.0 / beat + 1) * beat));
             }
             self.looks.plan(shard, contact, contact.look_at);
         }
@@ -378,11 +397,13 @@ impl Router {
         nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
         nodes.sort_unstable();
         nodes.dedup();
-        // A busy shard is often silent for one round. A map that was fetched for that lacks what has moved since.
-        let has_become_unusual = search.silence_when_asked < 2 * HEARTBEAT && search.silence >= 2 * HEARTBEAT;
-        let with_map = now >= contact.replicas_map_at || has_become_unusual;
+        if search.is_wary() && contact.leader.is_some() {
+            nodes.retain(|&node| Some(node) != contact.leader);
+            nodes = Vec::from_iter(nodes.into_iter().min_by_key(|node| node.0 ^ self.me.0));
+        }
+        let with_map = now >= contact.replicas_map_at || search.lacks_map();
         if with_map {
-            contact.replicas_map_at = now + MAP_EVERY;
+            (contact.replicas_map_at, search.has_asked_for_map) = (now + MAP_EVERY, true);
         }
         for &node in &nodes {
             outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
@@ -398,7 +419,8 @@ impl Router {
             }
         }
         contact.round = search.begin_round(now, nodes.len(), paid_as);
-        self.looks.plan(shard, contact, now + HEARTBEAT);
+        let look_at = search.next_look(now, now + HEARTBEAT);
+        self.looks.plan(shard, contact, look_at);
         if nodes.is_empty() {
             self.rounds.refund(paid_as, 1);
         } else {

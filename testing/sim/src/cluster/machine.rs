@@ -49,6 +49,8 @@ pub(crate) struct Process {
     pub(crate) stalled_until: Moment,
     /// The nodes whose addresses it knows.
     pub(crate) can_dial: HashSet<NodeId>,
+    /// The nodes to which it has had a link.
+    pub(crate) linked: HashSet<NodeId>,
     /// Until when it keeps each subject out, in Unix ms.
     pub(crate) bans: HashMap<String, u64>,
     pub(crate) is_writing_pages: bool,
@@ -141,6 +143,7 @@ impl Machine {
             running_since: time,
             stalled_until: Moment(0),
             can_dial,
+            linked: HashSet::default(),
             bans: HashMap::default(),
             is_writing_pages: false,
             is_running_side_jobs: false,

@@ -1,6 +1,7 @@
 //! The link between two nodes is down, and all others work.
 
-use loom_sim::{Shape, Weather};
+use loom_lane::MessageKind;
+use loom_sim::{Packet, Shape, Violation, Weather};
 
 use crate::stage::*;
 
@@ -68,5 +69,55 @@ fn every_lane_finds_its_detour_and_repeats_on_it_change_no_answer() -> Verdict {
     travel_there_and_back(&mut stage, 3000)?;
     stage.run_for(ms(5000))?;
     assert!(events.iter().all(|&event| stage.outcome(event).is_some_and(committed)));
+    stage.finish()
+}
+
+/// A node that is no replica of room 0 has just called it, and so knows the way. Returns that node and its client.
+fn stranger(stage: &mut Stage) -> Result<(usize, usize), Violation> {
+    let shard = stage.shard_of(walk(0, 0))?;
+    let node = (0..7).find(|node| !stage.cluster.voters(shard).contains(node)).unwrap();
+    let client = stage.add_client(Some(node));
+    let event = stage.submit(client, walk(0, 0));
+    assert!(committed(&stage.reply(event)?));
+    Ok((node, client))
+}
+
+fn count(packets: &[Packet], kind: MessageKind) -> usize {
+    packets.iter().flat_map(Packet::messages).filter(|message| message.kind() == kind).count()
+}
+
+#[test]
+fn a_leader_whose_direct_answer_comes_just_after_its_echo_gets_no_detour_and_no_copy() -> Verdict {
+    let mut stage = stage()?;
+    let (node, client) = stranger(&mut stage)?;
+    stage.cluster.hold(move |packet| (packet.from, packet.to) == (FIRST, node));
+    stage.cluster.record(move |packet| packet.from == node);
+    let event = stage.submit(client, walk(0, 0));
+    stage.run_for(ms(430))?;
+    let before = stage.cluster.take_recorded();
+    assert!(count(&before, MessageKind::Detour) > 0, "no probe was sent");
+    stage.release_all();
+    stage.cluster.record(move |packet| packet.from == node);
+    stage.run_for(ms(2000))?;
+    assert!(stage.outcome(event).is_some_and(committed));
+    let after = stage.cluster.take_recorded();
+    let calls = count(&before, MessageKind::FromGateway) + count(&after, MessageKind::FromGateway);
+    assert_eq!((calls, count(&after, MessageKind::Detour)), (1, 0));
+    stage.finish()
+}
+
+#[test]
+fn a_leader_that_is_often_slow_is_seldom_searched_for() -> Verdict {
+    let mut stage = stage()?;
+    let (node, client) = stranger(&mut stage)?;
+    stage.cluster.set_lag(FIRST, node, ms(150));
+    stage.cluster.record(move |packet| packet.from == node);
+    for _ in 0..50 {
+        let event = stage.submit(client, walk(0, 0));
+        assert!(committed(&stage.reply(event)?));
+        stage.run_for(ms(200))?;
+    }
+    let lookups = count(&stage.cluster.take_recorded(), MessageKind::Lookup);
+    assert!(lookups < 50, "{lookups} lookups for 50 calls");
     stage.finish()
 }

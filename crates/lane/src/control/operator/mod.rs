@@ -51,6 +51,8 @@ const QUERY_LIMIT: Duration = Duration::from_secs(1);
 const NAMING_LIMIT: Duration = Duration::from_millis(250);
 const HOLDING_LIMIT: Duration = Duration::from_millis(500);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
+/// Longer than a failover. `where` then tells what it knows without a leader.
+const WHERE_LIMIT: Duration = Duration::from_secs(2);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
 const MOVE_LIMIT: Duration = Duration::from_secs(25);
 const RESTORE_LIMIT: Duration = Duration::from_secs(25);
@@ -263,6 +265,12 @@ impl OperatorApi {
             self.tasks.retain(|&task_id, task| {
                 let consulted = task.consult(date, known_ms.is_none(), task_id, membership, effects);
                 let ending = consulted.or_else(|| {
+                    if let Work::Where(target, state) = &task.work
+                        && now >= task.deadline
+                        && !matches!(state, OpState::Done(Outcome::Rejected(..)))
+                    {
+                        return Some(Effect::LastKnownPlace(task.request, target.path.clone()));
+                    }
                     let response = respond(task.advance(time, task_id, membership, effects), is_isolated)?;
                     Some(Effect::Answer(task.request, response))
                 });
@@ -379,7 +387,7 @@ impl OperatorApi {
             Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards, root())), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names)), LOOKUP_LIMIT),
-            Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
+            Request::Where(context) => (Work::Where(context, OpState::ToSend), WHERE_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
                 (Work::Inspect(context, op, None, OpState::ToSend), LOOKUP_LIMIT)
@@ -409,6 +417,25 @@ impl OperatorApi {
         (self.next_task_id, self.next_review) = (TaskId(task_id.0.wrapping_add(1)), now);
         Ok(None)
     }
+}
+
+/// The answer to a `where` that no leader has confirmed. This node's routes lead to `shard`.
+pub(super) fn last_known_place(
+    now: Moment,
+    context: &Path,
+    shard: Option<ShardId>,
+    membership: &Membership,
+) -> OperatorResponse {
+    let place = shard.and_then(|shard| status::last_placement(membership.directory(), context, shard));
+    let hint =
+        place.as_ref().map(|it| format!(" Its last known place is {}, with copies on {}.", it["node"], it["copies"]));
+    let why =
+        format!("no leader has answered for {context}.{} See `loom status`", hint.unwrap_or_default().replace('"', ""));
+    let mut response: OperatorResponse = ApiError::unavailable(why).at_node(is_isolated(now, membership)).into();
+    if let Some(place) = place {
+        response.body["last_known"] = place;
+    }
+    response
 }
 
 fn just_started() -> ApiError {

@@ -338,8 +338,14 @@ fn zone_advice(directory: &Directory, overview: &Overview) -> Option<String> {
 
 /// The answer to `where`, if the directory knows who leads the shard.
 pub(super) fn placement(directory: &Directory, context: &Path, shard: ShardId) -> Option<Value> {
+    last_placement(directory, context, shard)
+        .filter(|_| directory.shard(shard).is_some_and(|it| directory.is_up(it.leader)))
+}
+
+/// The same with the last leader, even if that is down.
+pub(super) fn last_placement(directory: &Directory, context: &Path, shard: ShardId) -> Option<Value> {
     let shard = directory.shard(shard)?;
-    let leader = directory.node(shard.leader).filter(|leader| leader.is_up())?;
+    let leader = directory.node(shard.leader)?;
     let mut answer = json!(Placement {
         node: leader.name.clone(),
         address: leader.client_address.clone(),
