@@ -75,6 +75,7 @@ class Rig(contextlib.ExitStack):
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.program = lab.programs / "emberfall"
         self.machines, self.metrics = [], [{} for _ in range(NODES)]
+        self.operator, self.questions = self.enter_context(ThreadPoolExecutor(8)), []
 
     def keep(self, process):
         self.callback(process.wait)
@@ -159,6 +160,14 @@ class Rig(contextlib.ExitStack):
         log = self.enter_context(open(self.folder / "play.log", "w"))
         self.keep(subprocess.Popen([*command, *flags], stdout=log, stderr=log, preexec_fn=lab.end_with_parent))
         return begins
+
+    def question(self, node):
+        """Asks a node for its status and for a room's place, without waiting for the answers."""
+        for path, field in ("/v1/status", '"nodes"'), ("/v1/where?context=/region:0/room:0", '"copies"'):
+            self.questions.append(self.operator.submit(lambda path, field: field in ask(node, path), path, field))
+
+    def unanswered(self):
+        return sum(not it.result() for it in self.questions)
 
     def sample(self):
         """The sum of each series over all nodes, and how many did not answer. Those keep their last values."""

@@ -22,7 +22,7 @@ pub mod workloads;
 
 pub use cases::Cases;
 pub use cluster::{
-    AS_VISITOR, Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch, thread_meter,
+    AS_VISITOR, Capacity, Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch, thread_meter,
 };
 pub use plan::Shape;
 pub use seeds::{

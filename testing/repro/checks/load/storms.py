@@ -30,7 +30,7 @@ class Window:
 
 
 def squeeze(control, players, flags=()):
-    """Returns the windows from the squeeze on."""
+    """Returns the windows from the squeeze on, and how many questions of an operator went unanswered."""
     budgets = [(9, BUDGET)] + [(BEGINS + 0.01, SQUEEZE), (ENDS - 0.01, BUDGET)] * (not control)
     ends, samples = range(BEGINS - STEP, SECONDS + 1, STEP), []
     with Rig() as rig:
@@ -42,10 +42,12 @@ def squeeze(control, players, flags=()):
                 rig.allow(budget)
             else:
                 samples.append(rig.sample())
+                rig.question(len(samples))
+        unanswered = rig.unanswered()
     calm, *windows = map(Window, ends[1:], samples, samples[1:])
     require(calm.is_well(), "the cluster did not carry its load before the squeeze")
     require(control or windows[0].after["loom_shards_led"] < NODES / 4, "the squeeze did no harm")
-    return windows
+    return windows, unanswered
 
 
 def seconds_until_well(windows):
@@ -55,10 +57,21 @@ def seconds_until_well(windows):
 @check
 @marks.needs_root
 def storm_squeeze(control):
-    """It is well within 10 s. Each node sends under 50 lookups and probes a second, and gives its metrics."""
-    windows = squeeze(control, players=12_000)
-    seconds, mute = seconds_until_well(windows), max(it.after["mute"] for it in windows)
+    """It is well within 10 s. Each node sends under 50 lookups and probes a second, and answers operators."""
+    windows, unanswered = squeeze(control, players=12_000)
+    seconds, mute = seconds_until_well(windows), max(it.after["mute"] for it in windows) + unanswered
     searches = windows[1].rate(*SEARCHES) / NODES
     state = f"well after {seconds} s" if windows[-1].is_well() else "it stayed down"
-    figure = f"{state}; {searches:.0f} lookups and probes a second; {mute} nodes gave no metrics"
+    figure = f"{state}; {searches:.0f} lookups and probes a second; {mute} questions went unanswered"
     return seconds <= 10 and searches < 50 and not mute, figure
+
+
+@check
+@marks.needs_root
+def storm_socket_each(control):
+    """Each player has a socket of its own. The cluster is well within 20 s, and 90% of calls take no hop by then."""
+    windows, _ = squeeze(control, players=3000, flags=["--socket-per-player"])
+    later = [it for it in windows if it.end - STEP >= ENDS + 17]
+    seconds, direct = seconds_until_well(windows), min(it.rate("loom_direct_calls_total") / it.rate(OK) for it in later)
+    state = f"well after {seconds} s" if windows[-1].is_well() else "it stayed down"
+    return seconds <= 20 and direct >= 0.9, f"{state}; from 17 s on, at least {direct:.0%} of calls were direct"

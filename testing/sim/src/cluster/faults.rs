@@ -189,7 +189,7 @@ impl Cluster {
     /// Cuts the node off from all others in both directions, or reconnects it.
     pub fn set_isolated(&mut self, node: usize, is_isolated: bool) {
         trace!("n{node} is {}", if is_isolated { "cut off" } else { "reconnected" });
-        for other in 0..super::NETWORK_SIZE {
+        for other in 0..self.network.routes.len() {
             self.set_cut(node, other, is_isolated);
             self.set_cut(other, node, is_isolated);
         }

@@ -11,6 +11,7 @@ mod machine;
 mod network;
 mod outside_calls;
 mod rescue;
+mod scarcity;
 mod schedule;
 mod sockets;
 mod stages;
@@ -41,6 +42,7 @@ use self::network::Network;
 pub use self::network::{Packet, Weather};
 pub use self::outside_calls::{OutsideCall, Provider};
 pub use self::rescue::Rescued;
+pub use self::scarcity::Capacity;
 use self::schedule::Schedule;
 use self::sockets::FromClient;
 use crate::cases::Cases;
@@ -48,8 +50,6 @@ use crate::dice::{Dice, micros, ms};
 
 /// No seed has more nodes than this.
 pub(crate) const MAX_NODES: usize = 12;
-/// A script may have more.
-const NETWORK_SIZE: usize = 100;
 /// A lane that asks for this many turns in a row, with no input and no sleep, would burn a real core.
 const MAX_SPINS: u32 = 5_000;
 const DISK_RETRY_INTERVAL: Duration = ms(250);
@@ -116,6 +116,10 @@ enum Happening {
     SideJobsRun(usize, u32),
     Quarantine(usize, u32, u64, Quarantine),
     Packet(Packet),
+    /// This machine has taken in the first packet of its queue.
+    Intake(usize),
+    /// What this link holds up is sent again.
+    Repeat((usize, usize)),
     Notice(Notice),
 }
 
@@ -154,7 +158,7 @@ impl Cluster {
     /// Starts a node on a new machine, and returns its index.
     pub fn add_node(&mut self, lanes: usize) -> usize {
         let node = self.machines.len();
-        assert!(node < NETWORK_SIZE, "the simulated network has no room for another node");
+        self.network.make_room_for(node);
         let name = node_name(node);
         let identity = Identity {
             client_address: format!("{name}:7700"),
@@ -250,7 +254,9 @@ impl Cluster {
             Happening::Quarantine(node, generation, fingerprint, quarantine) if self.generation(node) == generation => {
                 self.spread_quarantine(node, fingerprint, quarantine)
             }
-            Happening::Packet(packet) => self.deliver(packet),
+            Happening::Packet(packet) => self.arrive(packet),
+            Happening::Repeat(link) => self.repeat(link),
+            Happening::Intake(node) => self.end_intake(node),
             Happening::Notice(notice) => self.notices.push_back(notice),
             _ => {}
         }
@@ -299,7 +305,10 @@ impl Cluster {
         WAITED_FOR_CORE.set(core.waited_for_core);
         crate::trace::set_lane(Some((node, lane)));
         let mut effects = Vec::new();
+        let got = core.inbox.iter().filter(|input| matches!(input, Input::Packet(..))).count();
         let sleep = core.turn(now, &mut effects);
+        let sent = effects.iter().filter(|effect| matches!(effect, Effect::Packet(..) | Effect::Client(..))).count();
+        LANE_CLOCK.set(LANE_CLOCK.get() + self.network.scarcity.time_for(got + sent));
         core.waited_for_core = WAITED_FOR_CORE.get();
         if core.spins > MAX_SPINS {
             self.notices.push_back(Notice::Broken("idle", format!("lane {lane} of n{node} never sleeps")));

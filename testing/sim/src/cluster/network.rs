@@ -7,9 +7,12 @@ use loom_units::{HashMap, LaneKey, Moment, NodeId};
 
 use super::filters::Filters;
 use super::machine::Input;
-use super::{Cluster, Happening, NETWORK_SIZE, Notice};
+use super::scarcity::Scarcity;
+use super::{Cluster, Happening, Notice};
 use crate::dice::{Dice, micros, ms};
 
+/// Faults may name so many nodes before they are added.
+const FIRST_SIZE: usize = 100;
 /// A node's dials to a closed port are at least this far apart.
 const REDIAL_INTERVAL: Duration = ms(200);
 /// How often both ends are told of a long packet of replication that gets on.
@@ -77,6 +80,7 @@ pub(crate) struct Network {
     pub(super) rate: Option<u64>,
     /// When each will have sent all that waits, by the sender, its lane, the receiver and the class.
     pub(super) sent_at: HashMap<(usize, usize, usize, u8), Moment>,
+    pub(super) scarcity: Scarcity,
     /// By sender, then receiver.
     pub(crate) routes: Vec<Vec<Route>>,
     /// A script's choice of packets, and those that it has kept back or recorded.
@@ -102,7 +106,13 @@ pub(crate) struct Route {
 
 impl Network {
     pub(super) fn new(latency: Duration) -> Self {
-        Self { latency, routes: vec![vec![Route::default(); NETWORK_SIZE]; NETWORK_SIZE], ..Self::default() }
+        Self { latency, routes: vec![vec![Route::default(); FIRST_SIZE]; FIRST_SIZE], ..Self::default() }
+    }
+
+    pub(super) fn make_room_for(&mut self, node: usize) {
+        let size = self.routes.len().max(node + 1);
+        self.routes.resize(size, Vec::new());
+        self.routes.iter_mut().for_each(|routes| routes.resize(size, Route::default()));
     }
 }
 
@@ -213,7 +223,9 @@ impl Cluster {
             self.set_linked(from, to, true);
             for (node, peer) in [(from, self.machines[to].id), (to, self.machines[from].id)] {
                 self.learn_address(node, peer);
-                self.tell_lanes(node, || Input::Link(LinkNews::Up(peer)));
+                if self.machines[node].process.as_mut().is_some_and(|process| !process.linked.insert(peer)) {
+                    self.tell_lanes(node, || Input::Link(LinkNews::Up(peer)));
+                }
             }
         }
         let [sender, receiver] = [from, to].map(|machine| (machine, self.machines[machine].skew_ms));
@@ -290,7 +302,7 @@ impl Cluster {
         !self.network.routes[one][other].is_cut && !self.network.routes[other][one].is_cut
     }
 
-    fn set_linked(&mut self, one: usize, other: usize, is_linked: bool) {
+    pub(super) fn set_linked(&mut self, one: usize, other: usize, is_linked: bool) {
         self.network.routes[one][other].is_linked = is_linked;
         self.network.routes[other][one].is_linked = is_linked;
     }
