@@ -15,6 +15,8 @@ pub(super) fn write(text: &mut Box<str>, due: Time) {
 
 /// The time nearest to `now` that the output of a `say` is marked with, if any.
 pub(super) fn read(output: &Payload, now: Time) -> Option<Time> {
+    // Most have no mark, and are not worth decoding.
+    output.bytes.windows(DIGITS).find(|bytes| bytes.iter().all(u8::is_ascii_digit))?;
     let mark: u64 = output.to_json().ok()?["said"]["text"].as_str()?.get(..DIGITS)?.parse().ok()?;
     let latest = now.0 / TICK + CYCLE / 2;
     Some(Time((latest - latest.checked_sub(mark)? % CYCLE) * TICK))
