@@ -25,6 +25,12 @@ impl PolledReplica {
         self.due
     }
 
+    /// Until then it needs no poll, unless it gets news.
+    #[inline]
+    pub(crate) fn due(&self) -> Moment {
+        self.due
+    }
+
     /// The replica has news that reached it in another way, such as a failed read of its pages.
     pub(crate) fn wake(&mut self) {
         self.due = Moment(0);
