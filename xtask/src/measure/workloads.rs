@@ -27,7 +27,7 @@ const fn on_eight_cpus(name: &'static str, load: Load, play: &'static str) -> Wo
 }
 
 const fn whole_world(name: &'static str, play: &'static str) -> Workload {
-    let environment = &[("LOOM_DISK_MIB", "8400"), ("LOOM_MEMORY_MIB", "9000")];
+    let environment = &[("LOOM_DISK_MIB", "32000"), ("LOOM_MEMORY_MIB", "9000")];
     Workload { name, play, load: Load::Paced, node_cpus: 24, environment }
 }
 
