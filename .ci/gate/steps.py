@@ -37,6 +37,7 @@ def all_steps() -> list[Step]:
         *linting(),
         *planted_bugs(),
         *libraries(),
+        *counting(),
         *on_real_nodes(),
         *reproductions.steps(),
     ]
@@ -132,6 +133,15 @@ def libraries() -> Iterator[Step]:
     tests = "cargo test --locked --package loom-runtime --test libraries --target-dir target/for-libraries"
     tests += " --no-default-features --features chrono,glam,indexmap,rust_decimal,time,uuid"
     yield Step("test-libraries", f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}", ("install-crates",), nice=COMPILING)
+
+
+def counting() -> Iterator[Step]:
+    """No stage of an event may take more instructions than its bound. A count does not depend on the machine's load."""
+    settings = "export CARGO_TARGET_DIR=target/for-counting CARGO_PROFILE_RELEASE_LTO=off\n"
+    build = "cargo build --release --locked --package emberfall-game --bench lanes"
+    yield Step("build-counted", settings + build, ("install-crates",), nice=COMPILING)
+    count, after = "target/debug/xtask instructions lanes --check", ("build", "build-counted", "install-debian")
+    yield Step("instructions", settings + count, after, nice=SIMULATING, in_background=True)
 
 
 def on_real_nodes() -> Iterator[Step]:

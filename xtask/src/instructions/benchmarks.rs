@@ -20,7 +20,7 @@ pub(super) struct Stage {
 pub(super) enum Cost {
     /// The benchmark's own work, which is left out of the total.
     Harness,
-    /// Instructions for an event, in the release profile.
+    /// Instructions for an event, in the release profile without link-time optimization.
     AtMost(u64),
 }
 
@@ -37,28 +37,28 @@ pub(super) const BENCHMARKS: &[Benchmark] =
 
 const LANES: &[Stage] = &[
     harness(r"^<?(lanes::(players|disk)|lanes::cluster::Cluster::pass_on|emberfall_check)|decode_node_frame"),
-    stage("packing and unpacking", 10_000, r"^<?(loom_replica::payload|loom_pages::batch::shapes)"),
-    stage("heir", 7_000, r"^<?loom_store::(warm|standby)"),
+    stage("packing and unpacking", 7_000, r"^<?(loom_replica::payload|loom_pages::batch::shapes)"),
+    stage("heir", 6_000, r"^<?loom_store::(warm|standby)"),
     stage(
         "images",
-        20_000,
+        8_000,
         r"^<?loom_store::(builder|block|rewriter|copying|merge|chains|ledger|thinning)|State::image|advance_checkpoint",
     ),
-    stage("tail and filter", 4_000, r"^<?loom_store::(tail|batch_filter)"),
-    stage("reading pages", 5_000, r"^<?loom_store::"),
-    stage("timing ledger", 2_000, r"^<?loom_\w+::(timing|wait_log|wait_report)::"),
-    stage("replies", 1_500, r"send_client|ClientOutbox::flush"),
-    stage("packets", 2_000, r"^<?(loom_gateway::network::(outbox|packet)|loom_replica::message)|handle_packet"),
+    stage("tail and filter", 1_500, r"^<?loom_store::(tail|batch_filter)"),
+    stage("reading pages", 1_600, r"^<?loom_store::"),
+    stage("timing ledger", 800, r"^<?loom_\w+::(timing|wait_log|wait_report)::"),
+    stage("replies", 1_200, r"send_client|ClientOutbox::flush"),
+    stage("packets", 1_500, r"^<?(loom_gateway::network::(outbox|packet)|loom_replica::message)|handle_packet"),
     stage(
         "engine",
-        40_000,
+        35_000,
         r"^<?loom_engine::(background|engine|executor|intake|job|retry_records|scheduling|state|txn)",
     ),
     stage(
         "decoding and gateway",
-        7_000,
+        6_500,
         r"^<?(loom_gateway|loom_lane::requests)|collect_from_engines|deliver_(local|own)|read_calls",
     ),
-    stage("Raft", 2_000, r"^<?(loom_replica|raft)::"),
-    stage("loop and control", 2_000, r"^<?(loom_lane|loom_cluster|lanes::cluster)"),
+    stage("Raft", 1_800, r"^<?(loom_replica|raft)::"),
+    stage("loop and control", 2_400, r"^<?(loom_lane|loom_cluster|lanes::cluster)"),
 ];

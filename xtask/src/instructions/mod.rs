@@ -82,6 +82,8 @@ fn profile(benchmark: &Benchmark) -> Result<(u64, Vec<Functions>)> {
 /// Returns the program's path.
 fn build(program: &str) -> Result<String> {
     let mut build = cargo("build --release --locked --package emberfall-game --message-format json-render-diagnostics");
+    // Inlining across crates would blur the stages, and the bounds hold for one profile only.
+    build.env("CARGO_PROFILE_RELEASE_LTO", "off");
     let messages = output_of(build.args(["--bench", program]))?;
     let path_in = |line| Some(serde_json::from_str::<serde_json::Value>(line).ok()?["executable"].as_str()?.to_owned());
     messages.lines().rev().find_map(path_in).context("Cargo has named no program")
