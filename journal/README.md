@@ -190,6 +190,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What a caller is told when Loom does not know](decisions/unknown-outcomes.md)
 - [Clients' addresses behind a proxy](decisions/clients-addresses-behind-a-proxy.md)
 - [Crates by who runs the code](decisions/crates-by-who-runs-the-code.md)
+- [Most calls go straight](decisions/calls-that-go-straight.md)
 - [Players go back when no node can serve them](decisions/players-go-back.md)
 - [A silent shard's calls are held, and a new link repeats few](decisions/holding-a-silent-shards-calls.md)
 - [What a lane sends unasked is rationed](decisions/rations-for-what-is-sent-unasked.md)

@@ -48,16 +48,15 @@ byte for byte. The split of the gateway was not compared in that way.
 - `layout` was thought to be two files and their folder. The messages brought eight small modules with them, and three `impl` blocks from `background/`.
 
 ## The prototypes
-These four designs were measured on 7a0581c4. Each patch here applies by itself to c8e732df, with `git apply`. They are experiments with switches, and not finished work.
+These designs were measured on 7a0581c4, with a fourth, for the engine, which [has been built](calls-that-go-straight.md). Each patch here applies by itself to c8e732df, with `git apply`. They are experiments with switches, and not finished work.
 
 | patch | is about | changed beyond conflicts and visibility |
 | --- | --- | --- |
-| [`engine-prototype.patch`](../patches/engine-prototype.patch) | the CPU of an event in the engine, the pages and the runtime | nothing |
 | [`path-prototype.patch`](../patches/path-prototype.patch) | packed batches, standbys, checkpoints and flushes | `shaped.rs` lies in `store` |
 | [`scatter-prototype.patch`](../patches/scatter-prototype.patch) | several shards for a lane, even load, and background work in spare time | `slack.rs` lies in `gateway`, and a slot's turn goes to `first_members` |
 | [`players-prototype.patch`](../patches/players-prototype.patch) | mirrors, outputs and sockets for many players | `expect_deliveries` belongs to `Transport` |
 
 With each, Clippy type-checks all libraries of the workspace, and warns only of four places in the engine's. Nothing was built, run or measured, and programs, benchmarks and most tests were
-not checked. The first two apply together. The last two conflict in `lane/src/{cadence,lib}.rs`.
+not checked. The last two conflict in `lane/src/{cadence,lib}.rs`.
 
 The prototypes know nothing of the fixes since 7a0581c4. Where one has its own short way through the engine, hold that against those fixes first.

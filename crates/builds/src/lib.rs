@@ -302,6 +302,11 @@ impl Builds {
         !self.fields.is_empty()
     }
 
+    #[inline(always)]
+    pub fn has_foreign_arguments(&self) -> bool {
+        !self.arguments.is_empty()
+    }
+
     #[inline]
     pub fn field(&self, context: &Path, id: FieldId) -> Option<&ForeignField> {
         self.fields.iter().find(|field| field.id == id && field.kind == kind_of(context))

@@ -222,25 +222,33 @@ impl Costs {
         }
     }
 
+    #[cfg(test)]
+    fn begin_run(&mut self, to: &Path, method: &str, trigger: Trigger, may_exist: impl FnOnce() -> bool) -> Ticket {
+        let account = self.account_of(to, method, trigger, may_exist);
+        self.begin_run_at(account)
+    }
+
+    /// The place of an event's account, which never changes.
     #[inline]
-    pub(crate) fn begin_run(
+    pub(crate) fn account_of(
         &mut self,
         to: &Path,
         method: &str,
         trigger: Trigger,
         may_exist: impl FnOnce() -> bool,
-    ) -> Ticket {
+    ) -> u16 {
         let stem = stem_of(to);
-        for &place in &self.buckets[bucket_of(method)] {
-            let account = &mut self.accounts[usize::from(place)];
-            if account.is_of(stem, method, trigger) {
-                return account.ticket(place);
-            }
-        }
-        let kind = to.last().map_or("", |(kind, _)| kind);
-        let place =
-            if may_exist() { self.open_account(kind, method, trigger) } else { self.for_unknown_kinds(trigger) };
-        self.accounts[usize::from(place)].ticket(place)
+        let is_it = |&place: &u16| self.accounts[usize::from(place)].is_of(stem, method, trigger);
+        self.buckets[bucket_of(method)].iter().copied().find(is_it).unwrap_or_else(|| {
+            let kind = to.last().map_or("", |(kind, _)| kind);
+            if may_exist() { self.open_account(kind, method, trigger) } else { self.for_unknown_kinds(trigger) }
+        })
+    }
+
+    /// Begins a run of the event whose account is at this place.
+    #[inline(always)]
+    pub(crate) fn begin_run_at(&mut self, account: u16) -> Ticket {
+        self.accounts[usize::from(account)].ticket(account)
     }
 
     /// Adds all of a run's cost but its time.

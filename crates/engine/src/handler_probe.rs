@@ -17,7 +17,17 @@ pub struct HandlerProbe {
     /// About how many steps the run has made.
     steps: AtomicU64,
     has_aborted: AtomicBool,
+    /// The place in the group of the call that is running, plus one. Zero if the identity has it.
+    nth: AtomicU64,
     call: Mutex<ShownCall>,
+}
+
+/// A call of a group. Its target, subject and arguments follow each other among the group's bytes.
+#[derive(Debug)]
+struct Member {
+    method: compact_str::CompactString,
+    role: Role,
+    bounds: [u32; 4],
 }
 
 #[derive(Debug, Default)]
@@ -27,6 +37,8 @@ struct ShownCall {
     label_bytes: usize,
     /// For a branch, the fingerprint of its event.
     event: Option<u64>,
+    group: Vec<Member>,
+    group_bytes: Vec<u8>,
 }
 
 /// What a [`HandlerProbe`] shows.
@@ -58,6 +70,8 @@ pub struct Culprit {
 const END: u8 = 0xff;
 /// A slow machine takes this for a step that opens a context.
 const MICROS_PER_STEP: u64 = 4;
+/// The longest arguments of a call that is run as one of a group.
+pub(crate) const MEMBER_BYTES: usize = 4096;
 /// A probe lets go of the memory that a longer call took.
 const KEPT_IDENTITY_BYTES: usize = 64 << 10;
 
@@ -74,10 +88,18 @@ impl HandlerProbe {
 
     /// The call of this run, unless the run has ended.
     pub fn culprit(&self, run: u64) -> Option<Culprit> {
-        let call = self.call();
+        let (shown, nth) = (self.call(), self.nth.load(Ordering::Acquire));
         if self.runs.load(Ordering::Acquire) != run {
             return None;
         }
+        let member =
+            (nth as usize).checked_sub(1).map(|nth| &shown.group[nth]).map(|Member { method, role, bounds }| {
+                let part = |nth: usize| &shown.group_bytes[bounds[nth] as usize..bounds[nth + 1] as usize];
+                let label = [method.as_bytes(), b" at ", part(0)].concat();
+                let identity = [&label, &[END, *role as u8][..], part(1), &[END], part(2)].concat();
+                ShownCall { identity, label_bytes: label.len(), ..ShownCall::default() }
+            });
+        let call = member.as_ref().unwrap_or(&shown);
         let label = String::from_utf8_lossy(&call.identity[..call.label_bytes]).into_owned();
         let fingerprint = shorten(Sha256::new_with_prefix(&call.identity));
         let caller = call.identity[call.label_bytes..].split(|&byte| byte == END).nth(1);
@@ -104,6 +126,35 @@ impl HandlerProbe {
         call.identity.clear();
         call.identity.shrink_to(KEPT_IDENTITY_BYTES);
         call.label_bytes = identity.write(|bytes| call.identity.extend_from_slice(bytes));
+        self.nth.store(0, Ordering::Release);
+        self.note_steps(0);
+        self.step();
+    }
+
+    /// Copies a group of calls under one lock. Longer arguments than a member may have are left out.
+    #[inline]
+    pub(crate) fn show_group<'a>(&self, requests: impl Iterator<Item = &'a crate::Request>) {
+        let ShownCall { group, group_bytes, .. } = &mut *self.call();
+        group.clear();
+        group_bytes.clear();
+        for crate::Request { caller, call, .. } in requests {
+            let start = group_bytes.len() as u32;
+            let mut add = |part: &[u8]| {
+                if (1..=MEMBER_BYTES).contains(&part.len()) {
+                    group_bytes.extend_from_slice(part);
+                }
+                group_bytes.len() as u32
+            };
+            let bounds =
+                [start, add(call.to.as_str().as_bytes()), add(caller.subject.as_bytes()), add(&call.args.bytes)];
+            group.push(Member { method: call.event.clone(), role: caller.role, bounds });
+        }
+    }
+
+    /// The same as [`Self::enter`] for a call of that group.
+    #[inline(always)]
+    pub(crate) fn enter_nth(&self, nth: usize) {
+        self.nth.store(nth as u64 + 1, Ordering::Release);
         self.note_steps(0);
         self.step();
     }

@@ -11,8 +11,10 @@ pub(crate) fn timers_early_by_ms() -> u64 {
 }
 
 /// Whether an outcome is sent at once. The proper reply follows it.
-pub(crate) fn answers_early(is_local_read: bool) -> bool {
-    is_planted(Bug::EarlyReply) || (is_planted(Bug::StaleRead) && is_local_read)
+pub(crate) fn answers_early(is_local_read: bool, is_query: bool) -> bool {
+    is_planted(Bug::EarlyReply)
+        || (is_planted(Bug::StaleRead) && is_local_read)
+        || (is_planted(Bug::HastyQuery) && is_query)
 }
 
 /// Whether the record of this outcome is hidden.

@@ -219,13 +219,13 @@ pub struct Place(SmallVec<[u32; 4]>);
 
 impl Place {
     /// Goes to the start of the section `within`.
-    #[inline]
+    #[inline(always)]
     pub fn reset(&mut self, within: Option<&Self>) {
-        self.0.clear();
-        if let Some(within) = within {
-            self.0.extend_from_slice(&within.0);
+        if within.is_some() || self.0[..] != [0] {
+            self.0.clear();
+            self.0.extend_from_slice(within.map_or(&[], |within| &within.0));
+            self.0.push(0);
         }
-        self.0.push(0);
     }
 
     /// Goes on to the next place.

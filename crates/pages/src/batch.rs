@@ -107,15 +107,24 @@ impl Batch {
     /// The same for a put of a short cell, which is copied in one piece.
     #[inline(always)]
     pub fn put_short(&mut self, page: PageNumber, key: ShortKey, value: ShortValue) {
-        let Some(four) = key.four_bytes() else {
-            return self.write_numbered(page, Write::Put(key.bytes(), value.bytes()));
-        };
-        let length = 6 + value.bytes().len();
-        self.announce(page, length);
-        let end = self.bytes.len() + length;
-        self.bytes.extend_from_slice(&[4 << 2, four[0], four[1], four[2], four[3]]);
-        self.bytes.extend_from_slice(&value.0);
-        self.bytes.truncate(end);
+        self.announce(page, 2 + key.bytes().len() + value.bytes().len());
+        value.encode_put(key, &mut self.bytes);
+    }
+
+    /// The same for a put whose key is one byte, and whose value is these two parts joined.
+    #[inline(always)]
+    pub fn put_in_parts(&mut self, page: PageNumber, key: u8, first: [u8; 16], rest: &[u8]) {
+        let length = first.len() + rest.len();
+        if length >= 0x80 {
+            self.announce(page, Write::Put(&[key], &[]).encoded_len() + length.ilog2() as usize / 7 + length);
+            self.bytes.extend_from_slice(&[Write::start_of_small_put(1), key]);
+            put_length(&mut self.bytes, length);
+        } else {
+            self.announce(page, 3 + length);
+            self.bytes.extend_from_slice(&[Write::start_of_small_put(1), key, length as u8]);
+        }
+        self.bytes.extend_from_slice(&first);
+        self.bytes.extend_from_slice(rest);
     }
 
     /// Adds one write to a page that the store keeps.

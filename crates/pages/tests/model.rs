@@ -129,8 +129,9 @@ fn a_guess_from_any_page_never_changes_what_is_found() {
             for guess in [guesses[guesses.len() - 1], guesses[random.below(guesses.len() as u64) as usize]] {
                 let value = model.get(key).map(Vec::as_slice);
                 assert_eq!(cells.find_near(guess, key).map(|found| cells.value_at(found)), value);
-                assert!(!cells.is_joined_at(guess, first, rest) || Some(cells.value_at(guess)) == value);
-                cells.fetch_cell(guess, first, rest, true, &mut Default::default());
+                assert!(cells.value_if(guess, first, rest).is_none_or(|found| Some(found) == value));
+                assert!(cells.value_near(guess, key).is_none_or(|found| Some(found) == value));
+                cells.fetch_cell(guess, first, rest, true, &mut loom_pages::AtOnce);
             }
         }
     }

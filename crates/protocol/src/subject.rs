@@ -22,6 +22,13 @@ pub fn name_of_subject(subject: &str) -> CompactString {
     [HASHED_PREFIX, &URL_SAFE_NO_PAD.encode(Sha256::digest(subject))].concat().into()
 }
 
+/// Whether `name` is the subject's, or is no name and is the subject itself.
+#[doc(hidden)]
+#[inline]
+pub fn stands_for_subject(name: &str, subject: &str) -> bool {
+    if name.len() == HASHED_LENGTH && is_name(name) { name_of_subject(subject) == name } else { subject == name }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,6 +1,6 @@
 //! Who may send an event, and where it runs. Both are decided from the call alone, never from state.
 
-use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, is_name, name_of_subject};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, stands_for_subject};
 use loom_units::stable_hash;
 
 use crate::members::Names;
@@ -30,8 +30,7 @@ impl<'a> Applicant<'a> {
     /// Whether `name` is the [name](crate::Name::of_subject) of the token's subject. Text that can't be a name, such as an
     /// e-mail address, is compared with the subject itself.
     pub fn is(self, name: impl AsRef<str>) -> bool {
-        let name = name.as_ref();
-        if is_name(name) { name_of_subject(self.subject()) == name } else { self.subject() == name }
+        stands_for_subject(name.as_ref(), self.subject())
     }
 
     /// Whether the context that is asked has the name of the token's subject.

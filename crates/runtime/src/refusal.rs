@@ -10,9 +10,13 @@ use crate::{Address, Name, Text};
 
 /// What a client is told of a refusal. The fields are left out if they are larger than a message may be.
 pub fn rejection<const N: usize>(code: &str, message: String, fields: [(&str, Option<Value>); N]) -> Rejection {
+    // No number takes more, with its punctuation.
+    let bytes =
+        fields.iter().map(|(name, value)| value.as_ref().is_none_or(Value::is_number).then_some(name.len() + 32));
+    let is_surely_small = bytes.sum::<Option<usize>>().is_some_and(|bytes| bytes <= REJECTION_BYTES);
     let fields = Map::from_iter(fields.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value?))));
     let fields = (!fields.is_empty()).then(|| Box::new(Value::Object(fields)));
-    let fields = fields.filter(|fields| fields.to_string().len() <= REJECTION_BYTES);
+    let fields = fields.filter(|fields| is_surely_small || fields.to_string().len() <= REJECTION_BYTES);
     Rejection { fields, ..Rejection::new(code, message) }
 }
 

@@ -51,8 +51,15 @@ pub(crate) fn check_whole(scope: &Scope, unknown_members: &UnknownMembers, what:
 }
 
 /// Ends the event if its arguments have more than this build `knows`, and it must not be dropped.
-#[inline]
+#[inline(always)]
 pub fn check_arguments(scope: &Scope, method: &str, args: &Payload, knows: impl FnOnce() -> Vec<u8>) {
+    if scope.has_foreign_arguments() {
+        compare_arguments(scope, method, args, knows);
+    }
+}
+
+#[cold]
+fn compare_arguments(scope: &Scope, method: &str, args: &Payload, knows: impl FnOnce() -> Vec<u8>) {
     if let Some(unknown_members) = scope.unknown_in_arguments(method) {
         let mut came = Vec::new();
         if let Err(error) = args.write_as(Encoding::Binary, &mut came) {

@@ -1,9 +1,10 @@
-//! A fuzz target for every decoder that faces a socket or a disk.
+//! A fuzz target for every decoder that faces a socket or a disk, and one that holds the plain readers and writers against Serde.
 //!
 //! The tests run each briefly on damaged copies of its seeds, and `libfuzzer/` runs the same ones under libFuzzer.
 
 mod disk;
 mod network;
+mod plain;
 
 /// A decoder, with whatever must hold of what it accepts.
 #[derive(Clone, Copy)]
@@ -20,5 +21,5 @@ pub struct Target {
 
 /// Every target.
 pub fn targets() -> impl Iterator<Item = Target> {
-    network::TARGETS.iter().chain(disk::TARGETS).copied()
+    network::TARGETS.iter().chain(disk::TARGETS).chain(plain::TARGETS).copied()
 }

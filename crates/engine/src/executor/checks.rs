@@ -1,18 +1,19 @@
 //! What is checked before each run of a job: that its home is here and open, that it has not run before, and that its
 //! client's previous call has.
 
+use loom_pages::Position;
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use crate::background::{Receiver, TaskStep, awaits_report};
 use crate::backup::is_restore_event;
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
-use crate::message::{Mode, PrepareResult, Response, Setback};
+use crate::message::{Mode, Predecessor, PrepareResult, Response, Setback};
 use crate::parts::Parts;
 use crate::records::{Redirect, StoredTask};
-use crate::retry_records::{self, Known, Repeat};
+use crate::retry_records::{self, CallId, Known, Repeat, Vacancy};
 use crate::state::layout::is_closed;
-use crate::state::{Blocker, Slot, Stops};
+use crate::state::{Blocker, Slot, State, Stops};
 use crate::txn::SnapshotStatus;
 
 /// Why a job is not run.
@@ -141,9 +142,9 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     let repeat = call.digest.map(|digest| Repeat { digest, at: call.at });
     let ignores_form: &dyn Fn() -> bool = &|| core.builds.ignores_form(&job.to, &job.method);
     let seeker = repeat.map(|repeat| (repeat, ignores_form));
-    let mut known = retry_records::look_up(&mut core.state, slot, &call.client, call.seq, seeker);
-    if let (Ok(Known::Nothing(_)), Some(repeat)) = (&known, repeat)
-        && let Some(found) = retry_records::look_up_in_other_roles(&mut core.state, slot, call, repeat).transpose()
+    let mut known = retry_records::look_up_call(&mut core.state, slot, call, Position::default(), seeker);
+    if let Ok(Known::Nothing(_)) = &known
+        && let Some(found) = retry_records::look_up_in_other_roles(&mut core.state, slot, call).transpose()
     {
         known = found;
     }
@@ -201,14 +202,31 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::Nothing(vacancy) => {
             let Origin::Call(call) = &mut job.origin else { unreachable!("only a call has a retry record") };
             call.id.vacancy = Some(vacancy);
-            call.after.take_if(|after| {
-                after.home.is_none() && !retry_records::is_follow_up(&call.id.client) && vacancy.follows(after.seq)
-            });
+            call.after.take_if(|after| has_followed(&mut core.state, jobs, (&call.id, &vacancy), after, slot));
             return if call.after.is_none() { Ok(()) } else { check_predecessor(core, jobs, job, slot) };
         }
     };
     job.respond_after_commit(core, outcome);
     Err(Stop::Over)
+}
+
+/// Whether a client's previous call is known to have ended, by pages that are in memory. No says nothing.
+#[inline(always)]
+pub(super) fn has_followed(
+    state: &mut State,
+    jobs: &Jobs,
+    (call, vacancy): (&CallId, &Vacancy),
+    after: &Predecessor,
+    home: Slot,
+) -> bool {
+    let mut has_ended = || {
+        let its_home = after.home.as_ref().map_or(Some(home), |path| state.resident(path.as_str()));
+        its_home.is_some_and(|home| retry_records::has_ended(state, home, &call.client, after.seq))
+    };
+    !retry_records::is_follow_up(&call.client)
+        && ((after.home.is_none() && vacancy.follows(after.seq))
+            || (after.is_query && jobs.recent_queries.contains(&call.client, after.seq))
+            || has_ended())
 }
 
 /// Stops a call whose client's previous call has not taken effect.
@@ -217,15 +235,9 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
     let call = call_of(job);
     let Some(after) = &call.after else { return Ok(()) };
     let its_home = core.state.open(after.home.as_ref().unwrap_or(job.home()));
-    if !retry_records::is_follow_up(&call.id.client)
-        && its_home.is_some_and(|home| retry_records::has_ended(&mut core.state, home, &call.id.client, after.seq))
-    {
-        forget_predecessor(job);
-        return Ok(());
-    }
     let known = its_home.map(|slot| retry_records::look_up(&mut core.state, slot, &call.id.client, after.seq, None));
     match known {
-        Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
+        Some(Ok(Known::Outcome(outcome))) if call.addressee.is_some() && Redirect::from_outcome(&outcome).is_some() => {
             // The predecessor is still on its way, so this follow-up may go after it, and must not end here.
             if let Some(addressee) = &call.addressee
                 && let Receiver::Moved(_) = Receiver::of(core.state.records(slot), &job.to, addressee, core.latest_ms())
@@ -234,10 +246,6 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
             }
         }
         Some(Ok(Known::Outcome(_) | Known::GivenUp)) => {
-            forget_predecessor(job);
-            return Ok(());
-        }
-        _ if after.is_query && jobs.recent_queries.contains(&call.id.client, after.seq) => {
             forget_predecessor(job);
             return Ok(());
         }

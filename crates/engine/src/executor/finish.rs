@@ -127,15 +127,17 @@ impl Executor {
             Redirect::from_outcome(&outcome).is_none().then_some(matches!(outcome, Outcome::Rejected(..)));
         core.note_activity();
         #[cfg(feature = "planted")]
-        if crate::planted::answers_early(self.runner.footprint.read_only && self.runner.footprint.used.len() == 0) {
-            job.respond_now(core, &Response::Done(outcome.clone()));
-        }
-        #[cfg(feature = "planted")]
-        if self.runner.footprint.is_query && crate::planted::is_planted(crate::planted::Bug::HastyQuery) {
+        if self.is_answered_early() {
             job.respond_now(core, &Response::Done(outcome.clone()));
         }
         job.respond_after_commit(core, outcome);
         self.retire(parts, job);
+    }
+
+    #[cfg(feature = "planted")]
+    pub(super) fn is_answered_early(&self) -> bool {
+        let footprint = &self.runner.footprint;
+        crate::planted::answers_early(footprint.read_only && footprint.used.len() == 0, footprint.is_query)
     }
 
     pub(super) fn note_failure(&mut self, core: &mut Core, job: &Job, why: &Rejection) {

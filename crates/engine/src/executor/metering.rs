@@ -21,6 +21,17 @@ pub(super) struct Meter {
     pub(super) is_rejected: Option<bool>,
 }
 
+impl Meter {
+    #[inline(always)]
+    pub(super) fn start(&mut self, core: &Core, account: u16, home: &Path) {
+        let ticket = core.costs.borrow_mut().begin_run_at(account);
+        (self.ticket, self.log_bytes_before, self.is_rejected) = (Some(ticket), core.state.log.bytes(), None);
+        if ticket.is_timed() {
+            self.timed = Some((home.clone(), core.present()));
+        }
+    }
+}
+
 impl Executor {
     #[inline]
     pub(super) fn start_meter(&mut self, core: &Core, job: &Job) {
@@ -33,12 +44,8 @@ impl Executor {
             Origin::Admin { .. } => return,
         };
         let may_exist = || self.application.may_exist(&job.to);
-        let (ticket, meter) =
-            (core.costs.borrow_mut().begin_run(&job.to, &job.method, trigger, may_exist), &mut self.meter);
-        (meter.ticket, meter.log_bytes_before, meter.is_rejected) = (Some(ticket), core.state.log.bytes(), None);
-        if ticket.is_timed() {
-            meter.timed = Some((job.home().clone(), core.present()));
-        }
+        let account = core.costs.borrow_mut().account_of(&job.to, &job.method, trigger, may_exist);
+        self.meter.start(core, account, job.home());
     }
 
     #[inline(always)]

@@ -36,8 +36,8 @@ pub(super) struct CostMeter {
     /// By a hash of the event's name. Two that share a place share their average.
     kinds: Box<[Kind; 256]>,
     started: Moment,
-    /// The calls since then: each one's kind and expected cost.
-    running: Vec<(u8, Duration)>,
+    /// The calls of the latest group: each one's kind, and its expected cost in nanoseconds.
+    running: Vec<(u8, f32)>,
     /// What the calls of this turn have taken.
     spent: Duration,
     calls: usize,
@@ -57,9 +57,11 @@ struct Kind {
 }
 
 impl Kind {
-    #[inline]
-    fn cost(self) -> Duration {
-        Duration::from_nanos((self.nanos / self.calls.max(1) as f32) as u64).max(MIN_COST)
+    /// In nanoseconds.
+    #[inline(always)]
+    fn mean(self) -> f32 {
+        let (mean, least) = (self.nanos / self.calls.max(1) as f32, MIN_COST.as_nanos() as f32);
+        if mean > least { mean } else { least }
     }
 
     #[inline]
@@ -72,11 +74,6 @@ impl Kind {
         self.nanos += nanos;
         self.calls += 1;
     }
-}
-
-#[inline]
-pub(super) fn kind_of(event: &str) -> u8 {
-    event.bytes().fold(0, |hash: u8, byte| hash.wrapping_mul(31).wrapping_add(byte))
 }
 
 impl CostMeter {
@@ -117,7 +114,12 @@ impl CostMeter {
 
     #[inline]
     pub(super) fn expected_cost(&self, kind: u8) -> Duration {
-        self.kinds[usize::from(kind)].cost()
+        Duration::from_nanos(self.expected_nanos(kind) as u64)
+    }
+
+    #[inline(always)]
+    pub(super) fn expected_nanos(&self, kind: u8) -> f32 {
+        self.kinds[usize::from(kind)].mean()
     }
 
     #[inline]
@@ -140,17 +142,18 @@ impl CostMeter {
         }
     }
 
-    /// A call starts. Returns its expected cost.
+    /// Ends a group of calls of these kinds, and begins the next. `charge` is told the nanoseconds of each, with its place.
+    /// Returns what they were expected to cost.
     #[inline]
-    pub(super) fn note_start(&mut self, kind: u8) -> Duration {
-        let expected = self.kinds[usize::from(kind)].cost();
-        self.running.push((kind, expected));
-        self.calls += 1;
-        expected
-    }
-
-    /// Ends a group and begins the next. Returns how many times their expected cost its calls have taken.
-    pub(super) fn stop(&mut self, now: Moment) -> f32 {
+    pub(super) fn stop(
+        &mut self,
+        now: Moment,
+        kinds: impl Iterator<Item = u8>,
+        mut charge: impl FnMut(usize, f32),
+    ) -> Duration {
+        self.running.clear();
+        self.running.extend(kinds.map(|kind| (kind, self.kinds[usize::from(kind)].mean())));
+        self.calls += self.running.len();
         let took = match self.stopwatch {
             Some(now) => {
                 let began = std::mem::replace(&mut self.started, now());
@@ -163,12 +166,13 @@ impl CostMeter {
             }
         };
         self.spent += took;
-        let expected: Duration = self.running.iter().map(|&(_, expected)| expected).sum();
-        let ratio = took.as_secs_f32() / expected.as_secs_f32();
-        for (kind, expected) in self.running.drain(..) {
-            self.kinds[usize::from(kind)].add(expected.as_nanos() as f32 * ratio);
+        let expected: f32 = self.running.iter().map(|&(_, expected)| expected).sum();
+        let ratio = took.as_nanos() as u64 as f32 / expected;
+        for (place, &(kind, expected)) in self.running.iter().enumerate() {
+            self.kinds[usize::from(kind)].add(expected * ratio);
+            charge(place, expected * ratio);
         }
-        ratio
+        Duration::from_nanos(expected as u64)
     }
 
     /// The turn `is_behind` if it has left calls for lack of time. Returns when there is time for them.

@@ -20,7 +20,7 @@ impl RecentQueries {
         if self.0.len() >= MAX_CLIENTS {
             self.0.clear();
         }
-        self.0.insert(query.client.clone(), query.seq);
+        self.0.insert(Key::from_slice(&query.client), query.seq);
     }
 
     pub(crate) fn contains(&self, client: &Key, seq: u64) -> bool {

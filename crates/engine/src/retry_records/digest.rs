@@ -38,14 +38,102 @@ impl CallDigest {
     /// Takes time in proportion to the call's arguments.
     #[inline]
     pub fn of(call: &Call) -> Self {
-        let target = mix(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()));
-        let (written, notes) = hash_arguments(&call.args, false);
-        let (meant, nulls) =
-            (if notes.may_be_wide.get() { hash_widely(&call.args) } else { written }, notes.nulls.get());
-        let [a, b, c, d, ..] = mix(target, written).to_le_bytes();
-        let short = [a, b, c, if nulls == 0 { d } else { d ^ (1 + nulls % 255) as u8 }];
-        Self { value: mix(target, meant), form: nulls ^ written ^ meant, short }
+        ArgumentsDigest::of(&call.args).at(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()))
     }
+}
+
+/// The arguments' part of a [`CallDigest`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ArgumentsDigest {
+    written: u64,
+    meant: u64,
+    nulls: u64,
+}
+
+/// So many of the first strings of a call's arguments are noted, the names of the arguments included.
+pub(crate) const MAX_STRINGS: usize = 16;
+/// Each one's start and length.
+pub(crate) type StringPlaces = [(u16, u16); MAX_STRINGS];
+
+/// The names that an event's arguments last had, in their order: each one's first eight bytes with its marker, and its hash.
+#[derive(Default)]
+pub(crate) struct KnownKeys([(u64, u64); 8]);
+
+impl ArgumentsDigest {
+    pub(crate) fn of(args: &Payload) -> Self {
+        let (written, notes) = hash_arguments(args, false);
+        Self {
+            written,
+            meant: if notes.may_be_wide.get() { hash_widely(args) } else { written },
+            nulls: notes.nulls.get(),
+        }
+    }
+
+    /// The same for a small binary map of short ASCII strings and natural numbers. It notes where its values' strings are.
+    #[inline(always)]
+    pub(crate) fn of_flat(args: &Payload, known: &mut KnownKeys, strings: &mut StringPlaces) -> Option<Self> {
+        let (Encoding::Binary, [header @ 0x80..=0x88, body @ ..]) = (args.encoding, &args.bytes[..]) else {
+            return None;
+        };
+        let (mut rest, mut sum, mut place) = (body, 0_u64, 0_usize);
+        for known in &mut known.0[..usize::from(header & 0xf)] {
+            let word = loom_pages::first_word(rest);
+            let length = usize::from((word as u8).wrapping_sub(0xa0));
+            let key = if length < 8 && word << (56 - 8 * length) == known.0 {
+                known.1
+            } else {
+                let hash = hash_ascii(Tokens::new(rest).short_text()?)?;
+                if length < 8 {
+                    *known = (word << (56 - 8 * length), hash);
+                }
+                hash
+            };
+            rest = rest.get(length.wrapping_add(1)..)?;
+            place = place.wrapping_add(1);
+            let mut tokens = Tokens::new(rest);
+            let value = if let Some(number) = tokens.small_unsigned() {
+                Kind::Natural.with(number.into())
+            } else {
+                let (header, text) = match *rest {
+                    [marker @ 0xa0..=0xbf, ref more @ ..] => (1, more.get(..usize::from(marker & 0x1f))?),
+                    [0xd9, length, ref more @ ..] => (2, more.get(..length.into())?),
+                    _ => return None,
+                };
+                let start = args.bytes.len().wrapping_sub(rest.len()).wrapping_add(header);
+                strings[place % MAX_STRINGS] = (start as u16, text.len() as u16);
+                place = place.wrapping_add(1);
+                tokens = Tokens::new(&rest[header + text.len()..]);
+                // Such a string would be taken for a `null`.
+                hash_ascii(text).filter(|&hash| hash != Kind::Null.with(0))?
+            };
+            rest = &rest[rest.len().wrapping_sub(tokens.bytes_left())..];
+            sum = sum.wrapping_add(mix(key, value));
+        }
+        let hash = Kind::Map.with(sum);
+        rest.is_empty().then_some(Self { written: hash, meant: hash, nulls: 0 })
+    }
+
+    /// For the target and the event with these stable hashes.
+    #[inline(always)]
+    pub(crate) fn at(self, target: u64, event: u64) -> CallDigest {
+        let (Self { written, meant, nulls }, target) = (self, mix(target, event));
+        let as_written = mix(target, written);
+        let [a, b, c, d, ..] = as_written.to_le_bytes();
+        let short = [a, b, c, if nulls == 0 { d } else { d ^ (1 + nulls % 255) as u8 }];
+        CallDigest {
+            value: if meant == written { as_written } else { mix(target, meant) },
+            form: nulls ^ written ^ meant,
+            short,
+        }
+    }
+}
+
+/// None if it is not ASCII.
+#[inline(always)]
+fn hash_ascii(text: &[u8]) -> Option<u64> {
+    let is_ascii =
+        if text.len() <= 8 { loom_pages::first_word(text) & 0x8080_8080_8080_8080 == 0 } else { text.is_ascii() };
+    is_ascii.then(|| stable_hash(text))
 }
 
 impl Repeat {

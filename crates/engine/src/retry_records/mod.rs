@@ -12,26 +12,29 @@ mod tests;
 
 use std::num::NonZeroU64;
 
-use loom_pages::{Series, SeriesItem};
-use loom_protocol::{Encoding, Outcome, Payload, Role, Stamp};
+use loom_pages::{Pen, Position, Series, SeriesItem, Survey};
+use loom_protocol::{Call, Encoding, Outcome, Payload, Role, Stamp};
 use smallvec::SmallVec;
 
+pub(crate) use self::digest::{ArgumentsDigest, KnownKeys, MAX_STRINGS, StringPlaces};
 pub use self::digest::{CallDigest, Repeat, refuse_reused_id};
 use self::import::is_restored_head;
 pub(crate) use self::import::{Imported, is_imported, read_floors, restored_client};
 pub(crate) use self::reclaim::{Effort, Reclaimer, acknowledged_bytes};
 use crate::expiry::Floor;
 use crate::state::layout::{self, CLIENT, Key};
-use crate::state::record_key::{account_of, head_of, in_role, is_record, role_of, spilled_key};
 pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
+use crate::state::record_key::{head_of, in_role, is_record, spilled_key};
 use crate::state::{Damaged, RecordPlace, Slot, State, charge};
 
 /// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
 const REMOVED_AT_ONCE: u64 = 64 << 10;
 /// A head takes up to this fraction of a page of records, unless it has only one record.
-const HEADS_IN_PAGE: usize = 32;
+const HEADS_IN_PAGE: usize = 16;
 /// A flag of a head: the client may have records in cells of their own. Each of those is a series of one item.
 const SPILLED: u64 = 1;
+
+const ROLES: [Role; 3] = [Role::Player, Role::Server, Role::Operator];
 
 /// Flags of a record: the call was rejected; and which parts of a digest follow. Records from before data format 6 have none.
 const REJECTED: u8 = 1;
@@ -54,6 +57,8 @@ struct Record<'a> {
 pub(crate) struct CallId {
     /// The key of the client's retry records.
     pub(crate) client: Key,
+    /// The one in that key.
+    pub(crate) role: Role,
     pub(crate) seq: u64,
     pub(crate) at: u64,
     pub(crate) ack: u64,
@@ -68,6 +73,20 @@ pub(crate) struct CallId {
 }
 
 impl CallId {
+    pub(crate) fn new(client: Key, role: Role, call: &Call, digest: Option<CallDigest>) -> Self {
+        Self {
+            client,
+            role,
+            seq: call.seq,
+            at: call.at,
+            ack: call.ack,
+            digest,
+            is_rival: false,
+            sought: None,
+            vacancy: None,
+        }
+    }
+
     /// A call does not acknowledge itself, whatever it says.
     fn valid_ack(&self) -> u64 {
         self.ack.min(self.seq.saturating_sub(1))
@@ -88,18 +107,18 @@ pub(crate) enum Known {
 /// What the search for a call's record has learnt, so that adding the record needs no second search.
 #[derive(Clone, Copy)]
 pub(crate) struct Vacancy {
-    /// Of the client's head.
-    place: RecordPlace,
     floor: u64,
-    /// The highest `seq` in the head.
-    last: Option<u64>,
+    /// The highest `seq` in the head, or 0.
+    last: u64,
+    /// The client's head, if it is a usual one and the call comes after all that it has.
+    surveyed: Option<(RecordPlace, Survey)>,
 }
 
 impl Vacancy {
     /// Whether this alone shows that the client's call `seq` has [ended](has_ended) at the same home.
     #[inline]
     pub(crate) fn follows(&self, seq: u64) -> bool {
-        (1..=self.floor).contains(&seq) || self.last == Some(seq)
+        seq > 0 && (seq <= self.floor || seq == self.last)
     }
 }
 
@@ -129,25 +148,27 @@ impl Record<'_> {
         size_of::<Stamp>() + 1 + digest.map_or(0, |digest| size_of::<u64>() * (1 + usize::from(digest.form != 0)))
     }
 
-    /// A series of this record alone.
+    /// Those bytes, in two pieces of which the second has this length. The ones that seldom change lie together, and so compress well.
     #[inline(always)]
+    fn prefix(&self) -> ([u8; 17], [u8; 16], usize) {
+        let (mut start, mut digest) = ([if self.rejected { REJECTED } else { 0 }; 17], [0; 16]);
+        start[..8].copy_from_slice(&self.stamp.clock.to_le_bytes());
+        start[8..16].copy_from_slice(&self.stamp.shard.to_le_bytes());
+        if let Some(CallDigest { value, form, .. }) = self.digest {
+            start[16] |= HAS_VALUE | if form == 0 { 0 } else { HAS_FORM };
+            digest[..8].copy_from_slice(&value.to_le_bytes());
+            digest[8..].copy_from_slice(&form.to_le_bytes());
+        }
+        (start, digest, Self::prefix_bytes(self.digest) - start.len())
+    }
+
+    /// A series of this record alone.
     fn encode(self, floor: u64, series: &mut Vec<u8>) {
+        let (start, digest, digest_bytes) = self.prefix();
         Series::new(floor, 0, 0).encode(series);
         SeriesItem::encode_head(self.seq, self.at, Self::prefix_bytes(self.digest) + self.bytes.len(), series);
-        // The bytes that seldom change lie together, and so compress well.
-        series.extend_from_slice(&self.stamp.clock.to_le_bytes());
-        series.extend_from_slice(&self.stamp.shard.to_le_bytes());
-        let flags = if self.rejected { REJECTED } else { 0 };
-        match self.digest {
-            Some(CallDigest { value, form, .. }) => {
-                series.push(flags | HAS_VALUE | if form == 0 { 0 } else { HAS_FORM });
-                series.extend_from_slice(&value.to_le_bytes());
-                if form != 0 {
-                    series.extend_from_slice(&form.to_le_bytes());
-                }
-            }
-            None => series.push(flags),
-        }
+        series.extend_from_slice(&start);
+        series.extend_from_slice(&digest[..digest_bytes]);
         series.extend_from_slice(self.bytes);
     }
 }
@@ -220,7 +241,6 @@ fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>
 }
 
 /// Without a `seeker`, the record of any call with this id counts.
-#[inline]
 pub(crate) fn look_up(
     state: &mut State,
     home: Slot,
@@ -229,13 +249,13 @@ pub(crate) fn look_up(
     seeker: Option<Seeker<'_>>,
 ) -> Result<Known, Damaged> {
     let place = state.find_record(home, client);
-    let mut vacancy = Vacancy { place, floor: 0, last: None };
+    let mut vacancy = Vacancy { floor: 0, last: 0, surveyed: None };
     if let Some(head) = state.record_at(place).map(parse).transpose()? {
         for item in head.items() {
             if item.number == seq {
                 return read_record(item, seeker);
             }
-            vacancy.last = Some(item.number);
+            vacancy.last = item.number;
         }
         vacancy.floor = head.floor;
         if head.flags & SPILLED != 0
@@ -250,18 +270,42 @@ pub(crate) fn look_up(
     Ok(if state.floors.covers(client, seq) { Known::GivenUp } else { Known::Nothing(vacancy) })
 }
 
-/// What the client's namesakes in its subject's other roles know of a call that has no record of its own.
-///
-/// Each role has its own ids and floors. But a call that has another's id, `at` and digest is that one's retry, with a new token.
-#[inline]
-pub(crate) fn look_up_in_other_roles(
+/// The same for a call that is about to run, whose head is probably at `guess`.
+#[inline(always)]
+pub(crate) fn look_up_call(
     state: &mut State,
     home: Slot,
     call: &CallId,
-    repeat: Repeat,
-) -> Result<Option<Known>, Damaged> {
-    let Some(own) = account_of(&call.client).map(role_of) else { return Ok(None) };
-    for role in [Role::Player, Role::Server, Role::Operator] {
+    guess: Position,
+    seeker: Option<Seeker<'_>>,
+) -> Result<Known, Damaged> {
+    match state.survey_record(home, &call.client, guess, call.valid_ack()) {
+        Some((place, survey))
+            if call.seq > survey.floor.max(survey.last)
+                && (state.floors.is_empty() || !state.floors.covers(&call.client, call.seq)) =>
+        {
+            Ok(Known::Nothing(Vacancy { floor: survey.floor, last: survey.last, surveyed: Some((place, survey)) }))
+        }
+        _ => look_up(state, home, &call.client, call.seq, seeker),
+    }
+}
+
+/// What the client's namesakes in its subject's other roles know of a call that has no record of its own.
+///
+/// Each role has its own ids and floors. But a call that has another's id, `at` and digest is that one's retry, with a new token.
+#[inline(always)]
+pub(crate) fn look_up_in_other_roles(state: &mut State, home: Slot, call: &CallId) -> Result<Option<Known>, Damaged> {
+    let may_have_any = ROLES.iter().any(|&role| role != call.role && state.accounts.may_have_any(role));
+    match call.digest {
+        Some(digest) if may_have_any => search_other_roles(state, home, call, Repeat { digest, at: call.at }),
+        _ => Ok(None),
+    }
+}
+
+#[inline(never)]
+fn search_other_roles(state: &mut State, home: Slot, call: &CallId, repeat: Repeat) -> Result<Option<Known>, Damaged> {
+    let own = call.role;
+    for role in ROLES {
         if role == own || !state.accounts.may_have_any(role) {
             continue;
         }
@@ -303,23 +347,42 @@ pub(crate) fn keep_expired(state: &mut State, home: Slot, client: &[u8], at: u64
     Ok(())
 }
 
-/// Adds a call's record, and raises the client's floor to `ack`. `series` is only a buffer.
-#[inline]
-fn add(
-    state: &mut State,
-    (home, vacancy): (Slot, Option<Vacancy>),
-    client: &[u8],
-    ack: u64,
-    new: Record<'_>,
-    series: &mut Vec<u8>,
-) -> Result<Remainder, Damaged> {
+/// Adds a call's record, and raises the client's floor to its `ack`. `series` is only a buffer. Returns what the client still has,
+/// if some of that may be spilled.
+#[inline(always)]
+fn add(state: &mut State, home: Slot, call: &CallId, new: Record<'_>, series: &mut Vec<u8>) -> Option<Remainder> {
     state.expiry.note_call(new.at);
     let capacity = state.accounts.limits().page_bytes / HEADS_IN_PAGE;
+    let item = (new.seq, new.at, Record::prefix_bytes(new.digest).wrapping_add(new.bytes.len()));
+    let write = |pen: &mut Pen<'_>| {
+        let (start, digest, digest_bytes) = new.prefix();
+        pen.piece(start, start.len());
+        pen.piece(digest, digest_bytes);
+        pen.bytes(new.bytes);
+    };
+    if let Some(Vacancy { surveyed: Some(surveyed), .. }) = &call.vacancy
+        && state.append_to_record(surveyed, &call.client, capacity, (item, write))
+    {
+        return None;
+    }
+    let remainder = join_or_spill(state, home, (&call.client, call.valid_ack()), new, capacity, series);
     series.clear();
+    series.shrink_to(REMOVED_AT_ONCE as usize);
+    Some(state.checked(remainder))
+}
+
+/// Adds a record that comes out of order, or to a head that is full, has spilled or is being copied.
+#[inline(never)]
+fn join_or_spill(
+    state: &mut State,
+    home: Slot,
+    (client, ack): (&[u8], u64),
+    new: Record<'_>,
+    capacity: usize,
+    series: &mut Vec<u8>,
+) -> Result<Remainder, Damaged> {
     new.encode(ack, series);
-    let last_place =
-        vacancy.filter(|it| it.last < Some(new.seq)).and_then(|it| state.find_record_again(it.place, client));
-    let place = last_place.unwrap_or_else(|| state.find_record(home, client));
+    let place = state.find_record(home, client);
     let old = state.record_at(place).map(parse).transpose()?.unwrap_or_default();
     let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
     let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
@@ -327,9 +390,7 @@ fn add(
         let open: usize = old.items().filter(|item| item.number > ack).map(|item| item.bytes.len()).sum();
         open == 0 || open + series.len() <= capacity / 2
     };
-    if fits && last_place.is_some() {
-        state.append_to_record(place, client, series);
-    } else if fits {
+    if fits {
         state.join_record(place, client, series);
     } else {
         if has_risen || !has_spilled {

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_protocol::{CallError, Outcome, Overload, Path, Role};
+use loom_protocol::{CallError, Outcome, Overload, Path, Role, Stamp};
 
 use super::{CallId, REMOVED_AT_ONCE, Record, Remainder, add, forget, give_up, head, merge_floor, parse, records_in};
 use crate::core::Core;
@@ -105,6 +105,7 @@ impl Reclaimer {
     }
 
     pub(crate) fn forget_small_accounts(&mut self, core: &mut Core) {
+        core.state.accounts.review_largest();
         let mut places = std::mem::take(&mut self.places);
         places.retain(|account, _| self.is_large(core, account));
         self.places = places;
@@ -120,7 +121,7 @@ impl Reclaimer {
     }
 
     /// Notes that the client has a record of the call `seq` at `home`.
-    #[inline]
+    #[inline(never)]
     fn note_record(&mut self, core: &mut Core, home: Slot, client: &[u8], seq: u64) {
         let Some(account) = account_of(client).filter(|account| self.is_large(core, account)) else { return };
         let places = self.places.entry(Key::from_slice(account)).or_default();
@@ -145,26 +146,63 @@ impl Reclaimer {
     }
 
     /// Makes the retry record of a call that has taken effect.
-    #[inline]
+    #[inline(never)]
     pub(crate) fn remember(&mut self, core: &mut Core, home: Slot, call: &CallId, outcome: &Outcome) {
-        let rejection;
-        let (stamp, rejected, bytes) = match outcome {
+        match outcome {
             // Its sender reads no result, and the record may outlast the context by far.
-            Outcome::Ok(stamp, _) if is_follow_up(&call.client) => (*stamp, false, &[EMPTY_MAP][..]),
-            Outcome::Ok(stamp, result) => (*stamp, false, &result.bytes[..]),
-            Outcome::Rejected(stamp, why) => {
-                rejection = layout::encode(why);
-                (*stamp, true, &rejection[..])
+            Outcome::Ok(stamp, _) if is_follow_up(&call.client) => {
+                self.add_record(core, home, call, *stamp, Ok(&[EMPTY_MAP]))
             }
+            Outcome::Ok(stamp, result) => self.add_record(core, home, call, *stamp, Ok(&result.bytes)),
+            Outcome::Rejected(stamp, why) => self.add_record(core, home, call, *stamp, Err(&layout::encode(why))),
             Outcome::Error(_) => unreachable!("a call that gets an error has not taken effect"),
-        };
-        let record = Record { seq: call.seq, at: call.at, stamp, rejected, digest: call.digest, bytes };
-        let remainder =
-            add(&mut core.state, (home, call.vacancy), &call.client, call.valid_ack(), record, &mut self.encoded);
-        self.encoded.shrink_to(REMOVED_AT_ONCE as usize);
-        let remainder = core.state.checked(remainder);
-        self.finish_later(core, home, &call.client, remainder);
-        self.note_record(core, home, &call.client, call.seq);
+        }
+    }
+
+    /// The same for an encoded result or rejection.
+    pub(crate) fn add_record(
+        &mut self,
+        core: &mut Core,
+        home: Slot,
+        call: &CallId,
+        stamp: Stamp,
+        outcome: Result<&[u8], &[u8]>,
+    ) {
+        let (Ok(bytes) | Err(bytes)) = outcome;
+        let record =
+            Record { seq: call.seq, at: call.at, stamp, rejected: outcome.is_err(), digest: call.digest, bytes };
+        if let Some(remainder) = add(&mut core.state, home, call, record, &mut self.encoded) {
+            self.finish_later(core, home, &call.client, remainder);
+        }
+        if !is_follow_up(&call.client) && self.slack(core, call.role) == 0 {
+            self.note_record(core, home, &call.client, call.seq);
+        }
+    }
+
+    /// How much any account of this role can grow before anything need be asked or noted about it.
+    #[inline(always)]
+    fn slack(&mut self, core: &mut Core, role: Role) -> u64 {
+        match core.state.accounts.known_slack(role, capacity_of_role(core, role)) {
+            0 => self.work_out_slack(core, role),
+            known => known,
+        }
+    }
+
+    #[inline(never)]
+    fn work_out_slack(&mut self, core: &mut Core, role: Role) -> u64 {
+        let capacity = capacity_of_role(core, role);
+        let (quota, slack) = core.state.accounts.work_out_slack(role, capacity, LARGE_FRACTION);
+        if slack > 0 {
+            self.highest_allowances[role as usize] = quota.max(self.highest_allowances[role as usize]);
+        }
+        slack
+    }
+
+    /// Whether the call's subject is below its bound as it is.
+    #[inline(always)]
+    pub(crate) fn has_capacity_for(&mut self, core: &mut Core, call: &CallId) -> bool {
+        self.slack(core, call.role) > 0
+            || account_of(&call.client).is_none_or(|account| self.has_capacity_for_record(core, account))
     }
 
     /// The client gives up its records at `home` up to `ack`.
@@ -190,11 +228,10 @@ impl Reclaimer {
     /// Whether the call's subject is below its bound, if need be once the call's `ack` has freed what it can.
     #[inline]
     pub(crate) fn reclaim_for_record(&mut self, core: &mut Core, home: Slot, call: &CallId) -> bool {
-        let Some(account) = account_of(&call.client) else { return true };
-        self.has_capacity_for_record(core, account) || self.reclaim(core, home, call, account)
+        self.has_capacity_for(core, call)
+            || account_of(&call.client).is_none_or(|account| self.reclaim(core, home, call, account))
     }
 
-    #[inline]
     fn has_capacity_for_record(&mut self, core: &mut Core, account: &[u8]) -> bool {
         core.state.balance(account) < quota(core, account)
     }
@@ -239,11 +276,23 @@ impl Reclaimer {
 
     /// Whether a call that has run may keep an outcome of so many bytes. It may if that only takes the place of what its
     /// `ack` frees at its home. So a client that acknowledges goes on, however many others have filled the room.
-    #[inline]
-    pub(crate) fn has_capacity_for_outcome(&self, core: &mut Core, home: Slot, call: &CallId, bytes: usize) -> bool {
+    #[inline(always)]
+    pub(crate) fn has_capacity_for_outcome(
+        &mut self,
+        core: &mut Core,
+        home: Slot,
+        call: &CallId,
+        bytes: usize,
+    ) -> bool {
+        let bytes = Record::prefix_bytes(call.digest).wrapping_add(bytes);
+        let taken = charge_by_length(&core.state.pages[home].path, &call.client, bytes);
+        taken <= self.slack(core, call.role) || Self::admit(core, home, call, taken)
+    }
+
+    #[inline(never)]
+    fn admit(core: &mut Core, home: Slot, call: &CallId, taken: u64) -> bool {
         let Some(account) = account_of(&call.client) else { return true };
         let (capacity, state) = (capacity_of(core, account), &mut *core.state);
-        let taken = charge_by_length(&state.pages[home].path, &call.client, Record::prefix_bytes(call.digest) + bytes);
         state.accounts.admit(account, taken, capacity) || {
             let freed = acknowledged_bytes(state, home, call);
             freed > 0 && taken <= charge_by_length(&state.pages[home].path, &call.client, freed)
@@ -354,8 +403,13 @@ fn quota(core: &mut Core, account: &[u8]) -> u64 {
 /// What all accounts of this one's role may have together. Operators are trusted, and must get through when all else is full.
 #[inline]
 fn capacity_of(core: &Core, account: &[u8]) -> u64 {
+    capacity_of_role(core, role_of(account))
+}
+
+#[inline(always)]
+fn capacity_of_role(core: &Core, role: Role) -> u64 {
     let of_players = core.log_limits.players_record_bytes as u64;
-    match role_of(account) {
+    match role {
         Role::Player => of_players,
         Role::Server => of_players.saturating_mul(SERVERS_CAPACITIES),
         Role::Operator => u64::MAX,

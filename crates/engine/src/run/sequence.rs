@@ -51,14 +51,19 @@ struct Ends {
 
 impl Sequence {
     /// Starts a run whose first method is that of the context at `path`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn reset(&mut self, path: &Path) {
         self.frame = Frame { path_bytes: path.as_str().len(), ..Frame::default() };
         if !self.ends.is_empty() {
-            let kept = self.ends.len().max(KEPT_ENTRIES);
-            self.ends.clear();
-            self.ends.shrink_to(kept);
+            self.forget_ends();
         }
+    }
+
+    #[cold]
+    fn forget_ends(&mut self) {
+        let kept = self.ends.len().max(KEPT_ENTRIES);
+        self.ends.clear();
+        self.ends.shrink_to(kept);
     }
 
     /// The length of the longest sequence so far.
@@ -67,10 +72,15 @@ impl Sequence {
     }
 
     /// The place of a call to `to` that is made now.
-    #[inline]
+    #[inline(always)]
     pub(super) fn place_of(&self, to: &Path) -> u32 {
+        if self.ends.is_empty() { self.frame.waited_for + 1 } else { self.place_after_ends(to) }
+    }
+
+    #[inline(never)]
+    fn place_after_ends(&self, to: &Path) -> u32 {
         let mut after = self.frame.waited_for;
-        if !self.ends.is_empty() && self.frame.is_above(to) {
+        if self.frame.is_above(to) {
             if let Some(ends) = self.ends.get(&key(to.as_str())) {
                 after = after.max(ends.own).max(ends.beneath);
             }
@@ -82,26 +92,33 @@ impl Sequence {
     }
 
     /// Goes into the method of a call that has this place, and returns the caller's frame.
-    #[inline]
+    #[inline(always)]
     pub(super) fn enter(&mut self, to: &Path, place: u32) -> Frame {
         let callee = Frame { path_bytes: to.as_str().len(), waited_for: place, longest: place, is_at_once: false };
         std::mem::replace(&mut self.frame, callee)
     }
 
     /// Goes back to the caller, and returns where the call ended.
-    #[inline]
+    #[inline(always)]
     pub(super) fn leave(&mut self, caller: Frame) -> u32 {
         std::mem::replace(&mut self.frame, caller).longest
     }
 
     /// Notes that a call to `to`, with all that it called in turn, ended at the place `end`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn record(&mut self, to: &Path, kind: CallKind, end: u32) {
         self.frame.longest = self.frame.longest.max(end);
         if kind == CallKind::Returning {
             self.frame.waited_for = end;
         }
-        if (kind == CallKind::OneWay || self.frame.is_at_once) && self.frame.is_above(to) {
+        if kind == CallKind::OneWay || self.frame.is_at_once {
+            self.record_end(to, end);
+        }
+    }
+
+    #[inline(never)]
+    fn record_end(&mut self, to: &Path, end: u32) {
+        if self.frame.is_above(to) {
             let ends = self.ends.entry(key(to.as_str())).or_default();
             ends.own = ends.own.max(end);
             for owner in self.frame.owners_of(to) {

@@ -89,7 +89,7 @@ impl Scope {
             }
             return;
         };
-        if let Some(slot) = self.page.filter(|&slot| !run.is_quiet_at(slot)) {
+        if let Some(slot) = self.page().filter(|&slot| !run.is_quiet_at(slot)) {
             run.lock_revision(slot);
         }
         let published = revision.manifest.published(table);

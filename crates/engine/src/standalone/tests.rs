@@ -14,6 +14,7 @@ mod outputs;
 mod restored_floors;
 mod runs;
 mod snapshot_reads;
+mod straight_calls;
 
 use std::rc::Rc;
 

@@ -4,8 +4,6 @@
 
 use std::ops::{Index, IndexMut};
 
-use loom_pages::Burst;
-
 use super::{Page, Slot};
 
 #[derive(Default)]
@@ -32,8 +30,16 @@ impl PageTable {
 
     /// Fetches a page into the cache, without its leaves.
     #[inline(always)]
-    pub(super) fn fetch(&self, slot: Slot, burst: &mut Burst) {
-        self.slots.get(slot).inspect(|page| burst.add(*page));
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        loom_pages::prefetch_start(self.slots.as_ptr().wrapping_add(slot), size_of::<Page>());
+    }
+
+    /// The same for a page at which no retry record is needed.
+    #[inline(always)]
+    pub(crate) fn prefetch_without_front(&self, slot: Slot) {
+        const END: usize =
+            std::mem::offset_of!(Page, cells) + size_of::<loom_pages::Cells>() - loom_pages::Cells::FRONT_BYTES;
+        loom_pages::prefetch_start(self.slots.as_ptr().wrapping_add(slot), END);
     }
 
     pub(super) fn insert(&mut self, page: Page) -> Slot {

@@ -20,7 +20,8 @@ pub(crate) fn charge(home: &Path, key: &[u8], value: &[u8]) -> u64 {
 /// The same for a value of so many bytes.
 #[inline]
 pub(crate) fn charge_by_length(home: &Path, key: &[u8], value_bytes: usize) -> u64 {
-    (home.as_str().len() + key.len() + value_bytes).next_multiple_of(CHARGE_UNIT) as u64
+    (home.as_str().len().wrapping_add(key.len()).wrapping_add(value_bytes).wrapping_add(CHARGE_UNIT - 1)
+        & !(CHARGE_UNIT - 1)) as u64
 }
 
 /// What the records of a departing subtree count for, as far as its pages have been copied or written to.

@@ -20,7 +20,7 @@ const IS_DEFAULT: &str = "Option::is_none Not::not String::is_empty Vec::is_empt
     BTreeSet::is_empty HashMap::is_empty HashSet::is_empty IndexMap::is_empty IndexSet::is_empty str::is_empty";
 
 /// What the `#[serde(..)]` attributes of a type, a variant or a field say. Serde itself reports malformed ones.
-fn options(attributes: &[Attribute]) -> impl Iterator<Item = Meta> {
+pub(super) fn options(attributes: &[Attribute]) -> impl Iterator<Item = Meta> {
     let lists = attributes.iter().filter(|attribute| attribute.path().is_ident("serde"));
     lists.filter_map(|list| list.parse_args_with(Punctuated::<Meta, Token![,]>::parse_terminated).ok()).flatten()
 }

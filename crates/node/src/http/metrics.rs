@@ -62,6 +62,9 @@ const GAUGES: &[(&str, &str, Part)] = &[
 const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_events", "Events that ran to their end here.", |lane| lane.gauges.events),
     ("loom_cross_shard_events", "Those of them that spanned shards.", |lane| lane.gauges.cross_shard_events),
+    ("loom_straight_calls", "Events that met no obstacle, and took the short way through the engine.", |lane| {
+        lane.gauges.straight_calls
+    }),
     ("loom_direct_calls", "Calls that ran on the lane that read them, and were answered in good time.", |lane| {
         lane.gauges.direct_calls
     }),

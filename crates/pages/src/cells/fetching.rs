@@ -4,7 +4,7 @@
 use super::leaf::{Leaf, Sought};
 use super::leaves::Leaves;
 use super::{Cells, Position};
-use crate::prefetch::{Burst, prefetch};
+use crate::prefetch::{AtOnce, Fetch};
 
 /// A page's only leaf is fetched whole up to this size.
 const SMALL_LEAF_BYTES: usize = 448;
@@ -31,31 +31,41 @@ impl Cells {
     /// The first step for a page by itself.
     #[inline]
     pub fn prefetch(&self) {
-        match &self.leaves {
-            Leaves::One(only) => prefetch(only.first_fetched()),
-            Leaves::Few(leaves) if leaves.len() <= MAX_LISTED_LEAVES => prefetch(&leaves[..]),
-            _ => {}
-        }
+        self.fetch_leaves(&mut AtOnce);
     }
 
-    /// The first step, for the key that is these two parts joined. Returns whether the others are needed.
+    /// The first step for any cell that lies in a leaf.
     #[inline(always)]
-    pub fn fetch_start(&self, first: [u8; 4], rest: &[u8], burst: &mut Burst) -> bool {
-        if self.front.has(Sought::joined(first, rest)) {
-            self.front.long_value().inspect(|value| burst.add(&value[..value.len().min(START_OF_VALUE_BYTES)]));
-            return false;
-        }
+    pub fn fetch_leaves(&self, burst: &mut impl Fetch) {
         match &self.leaves {
             Leaves::One(only) => burst.add(only.first_fetched()),
             Leaves::Few(leaves) if (1..=MAX_LISTED_LEAVES).contains(&leaves.len()) => burst.add(&leaves[..]),
             _ => {}
         }
+    }
+
+    /// The only step for the key that is these two parts joined, if the page itself has its cell.
+    #[inline(always)]
+    pub fn fetch_front(&self, first: [u8; 4], rest: &[u8], burst: &mut impl Fetch) -> Option<Position> {
+        self.front.has(Sought::joined(first, rest)).then(|| {
+            self.front.long_value().inspect(|value| burst.add(&value[..value.len().min(START_OF_VALUE_BYTES)]));
+            Position::FRONT
+        })
+    }
+
+    /// The first step, for the key that is these two parts joined. Returns whether the others are needed.
+    #[inline(always)]
+    pub fn fetch_start(&self, first: [u8; 4], rest: &[u8], burst: &mut impl Fetch) -> bool {
+        if self.fetch_front(first, rest, burst).is_some() {
+            return false;
+        }
+        self.fetch_leaves(burst);
         !matches!(&self.leaves, Leaves::One(only) if only.is_small())
     }
 
     /// The second step. Returns where the third is to look.
-    #[inline]
-    pub fn fetch_leaf(&self, first: [u8; 4], rest: &[u8], burst: &mut Burst) -> Position {
+    #[inline(always)]
+    pub fn fetch_leaf(&self, first: [u8; 4], rest: &[u8], burst: &mut impl Fetch) -> Position {
         if !matches!(self.leaves, Leaves::One(_))
             && let Some((id, leaf)) = self.leaves.likely_leaf_for(Sought::joined(first, rest))
         {
@@ -67,29 +77,35 @@ impl Cells {
 
     /// The second step for a cell whose position is known from earlier. No first is needed.
     #[inline]
-    pub fn fetch_leaf_at(&self, position: Position, burst: &mut Burst) {
+    pub fn fetch_leaf_at(&self, position: Position, burst: &mut impl Fetch) {
         self.leaves.get(position.leaf).inspect(|leaf| burst.add(leaf.slots()));
     }
 
-    /// The third step. If there is no such cell and it `may_be_added`, this fetches what adding it will read.
-    #[inline]
-    pub fn fetch_cell(&self, near: Position, first: [u8; 4], rest: &[u8], may_be_added: bool, burst: &mut Burst) {
-        let Some(leaf) = self.leaves.get(near.leaf) else { return };
-        match leaf.likely_cell_onward(Sought::joined(first, rest)) {
-            Some(onward) => {
-                // The cell's own length is in its header, which has yet to come.
-                let mean = leaf.live() / leaf.len();
-                let bytes = (mean + mean / 4 + 16).min(MAX_CELL_BYTES);
-                burst.add(&onward[..onward.len().min(bytes)]);
-            }
-            None if may_be_added => burst.add(leaf.memory()),
-            None => {}
-        }
+    /// The third step. If there is no such cell and it `may_be_added`, this fetches what adding it will read. Returns where the cell
+    /// probably is.
+    #[inline(always)]
+    pub fn fetch_cell(
+        &self,
+        near: Position,
+        first: [u8; 4],
+        rest: &[u8],
+        may_be_added: bool,
+        burst: &mut impl Fetch,
+    ) -> Position {
+        let Some(leaf) = self.leaves.get(near.leaf) else { return near };
+        let Some((at, onward)) = leaf.likely_cell_onward(Sought::joined(first, rest)) else {
+            may_be_added.then(|| burst.add(leaf.memory()));
+            return near;
+        };
+        // The cell's own length is in its header, which has yet to come.
+        let mean = (leaf.live() as u32 / leaf.len() as u32) as usize;
+        burst.add(&onward[..onward.len().min(mean + mean / 4 + 16).min(MAX_CELL_BYTES)]);
+        Position { at, ..near }
     }
 
     /// The third step for a scan.
     #[inline]
-    pub fn fetch_whole_leaf(&self, near: Position, burst: &mut Burst) {
+    pub fn fetch_whole_leaf(&self, near: Position, burst: &mut impl Fetch) {
         self.leaves.get(near.leaf).inspect(|leaf| burst.add(leaf.memory()));
     }
 }

@@ -80,7 +80,10 @@ impl Front {
         match self.inline[self.key_bytes.into()..].get_mut(..value.len()) {
             Some(space) => {
                 space.copy_from_slice(value);
-                (self.value_bytes, self.long) = (value.len() as u8, None);
+                self.value_bytes = value.len() as u8;
+                if self.long.is_some() {
+                    self.long = None;
+                }
             }
             None => self.long = Some(value.into()),
         }

@@ -4,7 +4,7 @@
 /// A bit for each of the words that is `wanted` within the `mask`, from the lowest bit on.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-pub(super) fn matching(words: &[[u8; 4]; 8], mask: u32, wanted: u32) -> u8 {
+pub(crate) fn matching(words: &[[u8; 4]; 8], mask: u32, wanted: u32) -> u8 {
     use std::arch::x86_64::{
         _mm_and_si128, _mm_cmpeq_epi32, _mm_loadu_si128, _mm_movemask_epi8, _mm_packs_epi16, _mm_packs_epi32,
         _mm_set1_epi32,
@@ -21,11 +21,11 @@ pub(super) fn matching(words: &[[u8; 4]; 8], mask: u32, wanted: u32) -> u8 {
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub(super) use self::matching_plainly as matching;
+pub(crate) use self::matching_plainly as matching;
 
 #[cfg(any(test, not(target_arch = "x86_64")))]
 #[inline(always)]
-pub(super) fn matching_plainly(words: &[[u8; 4]; 8], mask: u32, wanted: u32) -> u8 {
+pub(crate) fn matching_plainly(words: &[[u8; 4]; 8], mask: u32, wanted: u32) -> u8 {
     (0..8).fold(0, |found, place| found | u8::from(u32::from_ne_bytes(words[place]) & mask == wanted) << place)
 }
 

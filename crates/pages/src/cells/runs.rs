@@ -144,7 +144,7 @@ impl Cells {
         run: &mut Vec<u8>,
         is_wanted: impl Fn(&[u8]) -> bool,
     ) -> Option<&[u8]> {
-        let mut scan = self.start_scan(start);
+        let mut scan = self.start_scan(start, |key| is_wanted(key) && key::compare(key, start).is_ge());
         loop {
             let (key, value) = scan.next()?;
             if run.len() >= end || !is_wanted(key) {

@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::data::plain_code::{plainly, put_text, take_text};
 use crate::data::{plain, text};
 use crate::encoding::is_making_up;
 use crate::{Context, Name, OwnedBy, Root};
@@ -164,7 +165,9 @@ impl<'de, C: Context> Deserialize<'de> for Address<C> {
 }
 
 plain! {
-    [C: Context] Address<C> => text(None, Some(&format!("{}-address", C::KIND)));
+    [C: Context] Address<C> => text(None, Some(&format!("{}-address", C::KIND))), {
+        plainly!(|address, ink| put_text(address.0.as_str(), ink), |bytes| take_text(bytes)?.parse().ok());
+    };
 }
 
 impl<C: Context> JsonSchema for Address<C> {

@@ -24,8 +24,9 @@ struct Question {
 
 /// Rejects a player's event with `forbidden`, unless `rule` holds.
 pub fn guard<C: Context>(scope: &Scope, mode: Mode, event: &str, rule: impl FnOnce(&C, Applicant<'_>) -> bool) {
-    let caller = Applicant { caller: &scope.caller(), target: &scope.path() };
-    if (scope.is_clients_call() || mode == Mode::Guard) && !caller.is_trusted() && !rule(&enter(scope), caller) {
+    let caller = scope.caller();
+    let is_asked = caller.role < Role::Server && (scope.is_clients_call() || mode == Mode::Guard);
+    if is_asked && !rule(&enter(scope), Applicant { caller: &caller, target: &scope.path() }) {
         forbid(scope, event);
     }
 }

@@ -26,8 +26,11 @@ pub(crate) struct Reading<T> {
 }
 
 /// Reads a cell. Fails if anything but members of structs would be missing from the value.
-#[inline]
+#[inline(never)]
 pub(crate) fn read_stored<T: Exact>(bytes: &[u8]) -> Result<Reading<T>, String> {
+    if let Some(value) = crate::data::plain_code::read_whole(bytes) {
+        return Ok(Reading { value, passed_over: None });
+    }
     read_telling_if_rounded(bytes).map(|(reading, _)| reading)
 }
 

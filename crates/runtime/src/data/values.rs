@@ -12,6 +12,8 @@ use loom_protocol::schema::Type;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::letters::Letters;
+use crate::data::plain_code::{plainly, put_integer, put_text, take_integer, take_string, take_text};
 use crate::data::{Exact, KeyForm, Omissible, Types, plain, text};
 
 const NAME_PATTERN: &str = "^[A-Za-z0-9_.-]{1,64}$";
@@ -26,9 +28,16 @@ const NAME_PATTERN: &str = "^[A-Za-z0-9_.-]{1,64}$";
 /// assert!("ada lovelace".parse::<Name>().is_err());
 /// # Ok::<(), loom::OutOfRange>(())
 /// ```
-#[derive(Clone, Eq, Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(try_from = "CompactString")]
-pub struct Name(CompactString);
+pub struct Name(Letters);
+
+impl Name {
+    #[inline(always)]
+    pub(crate) fn from_bytes(text: &[u8]) -> Option<Self> {
+        Letters::of(text).map(Self)
+    }
+}
 
 /// Text of at most `MAX` bytes.
 ///
@@ -80,7 +89,7 @@ impl TryFrom<CompactString> for Name {
 
     #[inline]
     fn try_from(text: CompactString) -> Result<Self, OutOfRange> {
-        if loom_protocol::is_name(&text) { Ok(Self(text)) } else { Err(OutOfRange::Name) }
+        text.parse()
     }
 }
 
@@ -99,7 +108,7 @@ impl FromStr for Name {
     /// The text is checked where it is, since a read of a fresh copy waits until the copy has been written.
     #[inline(always)]
     fn from_str(text: &str) -> Result<Self, OutOfRange> {
-        if loom_protocol::is_name(text) { Ok(Self(CompactString::new(text))) } else { Err(OutOfRange::Name) }
+        Self::from_bytes(text.as_bytes()).ok_or(OutOfRange::Name)
     }
 }
 
@@ -116,7 +125,7 @@ impl<const MAX: usize> FromStr for Text<MAX> {
 impl Ord for Name {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        self.bytes().cmp(other.bytes())
+        self.0.compare(&other.0)
     }
 }
 
@@ -128,17 +137,18 @@ impl PartialOrd for Name {
 }
 
 impl PartialEq for Name {
-    /// Like names differ near their ends.
-    #[inline]
+    #[inline(always)]
     fn eq(&self, other: &Self) -> bool {
-        self.len() == other.len() && self.as_bytes().iter().zip(other.as_bytes()).rev().all(|(one, other)| one == other)
+        self.0.is(&other.0)
     }
 }
+
+impl Eq for Name {}
 
 impl Hash for Name {
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.hash(hasher);
+        (*self.0).hash(hasher);
     }
 }
 
@@ -167,13 +177,13 @@ impl<const MIN: i64, const MAX: i64> Bounded<MIN, MAX> {
 impl Name {
     /// The name that stands for a token's subject. A subject that is a name is its own, and no two subjects share one.
     pub fn of_subject(subject: &str) -> Self {
-        Self(loom_protocol::name_of_subject(subject))
+        loom_protocol::name_of_subject(subject).parse().expect("it is a name")
     }
 }
 
 impl From<u64> for Name {
     fn from(number: u64) -> Self {
-        Self(compact_str::ToCompactString::to_compact_string(&number))
+        compact_str::ToCompactString::to_compact_string(&number).parse().expect("digits are a name")
     }
 }
 
@@ -208,7 +218,7 @@ macro_rules! behaves_like_str {
 
         impl<$($generics)*> fmt::Debug for $ty {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                fmt::Debug::fmt(&self.0, f)
+                fmt::Debug::fmt(&*self.0, f)
             }
         }
     };
@@ -240,8 +250,13 @@ has_schema!([const MAX: usize] Text<MAX>, { "type": "string", "maxLength": MAX }
 has_schema!([const MIN: i64, const MAX: i64] Bounded<MIN, MAX>, { "type": "integer", "minimum": MIN, "maximum": MAX });
 
 plain! {
-    Name => text(None, Some(NAME_PATTERN));
-    [const MAX: usize] Text<MAX> => text(Some(MAX as u64), None);
+    Name => text(None, Some(NAME_PATTERN)), {
+        const IS_PLAIN_KEY: bool = true;
+        plainly!(|name, ink| name.0.write(ink), |bytes| Self::from_bytes(take_string(bytes)?));
+    };
+    [const MAX: usize] Text<MAX> => text(Some(MAX as u64), None), {
+        plainly!(|text, ink| put_text(text, ink), |bytes| take_text(bytes)?.parse().ok());
+    };
 }
 
 #[diagnostic::do_not_recommend]
@@ -251,6 +266,9 @@ impl<const MIN: i64, const MAX: i64> Exact for Bounded<MIN, MAX> {
     type Schema = Self;
 
     const KEY_FORM: KeyForm = i64::KEY_FORM;
+    const IS_NUMERIC: bool = true;
+
+    plainly!(|number, ink| put_integer(number.0.into(), ink), |bytes| take_integer::<i64>(bytes)?.try_into().ok());
 
     fn describe(_: &mut Types) -> Type {
         Type::Integer { min: MIN.into(), max: MAX.into() }

@@ -84,7 +84,7 @@ impl Group<'_> {
         }
         burst.issue();
         for (place, first, rest, position) in sought.drain(..) {
-            pages[place].slot().cells().inspect(|cells| cells.fetch_cell(position, first, rest, true, burst));
+            pages[place].slot().cells().inspect(|cells| _ = cells.fetch_cell(position, first, rest, true, burst));
         }
         burst.issue();
         let mut growth = 0;

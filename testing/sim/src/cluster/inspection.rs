@@ -41,6 +41,13 @@ impl Cluster {
         lanes.map(|core| core.lane.gauges().direct_calls).sum()
     }
 
+    /// How many events the node's running process has run, and how many of them were straight calls.
+    pub fn straight_calls(&self, node: usize) -> (u64, u64) {
+        let gauges =
+            self.machines[node].process.iter().flat_map(|process| &process.lanes).map(|core| core.lane.gauges());
+        gauges.fold((0, 0), |(all, straight), gauges| (all + gauges.events, straight + gauges.straight_calls))
+    }
+
     /// What the pages take that are resident at the node.
     pub fn resident_bytes(&self, node: usize) -> u64 {
         let lanes = self.machines[node].process.iter().flat_map(|process| &process.lanes);

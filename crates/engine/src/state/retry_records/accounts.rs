@@ -6,7 +6,7 @@
 //! The players' accounts share a room, and so do the servers'. Their sums are not logged. A new leader reads one more page of
 //! accounts whenever it needs a bound.
 
-use loom_pages::{Burst, Index, KeyHash, Write, same_key};
+use loom_pages::{Index, KeyHash, Write, same_key};
 use loom_protocol::Role;
 use loom_units::{ShardId, stable_hash};
 
@@ -20,6 +20,9 @@ use crate::state::{Committed, Damaged, Log, Map, Slot, State, read_table};
 const MIN_ALLOWANCE: u64 = 4 << 10;
 /// Once half of a room is used, one record may take only this fraction of what is left.
 const RECORDS_IN_REST: u64 = 8;
+
+/// Smaller accounts come and go too often to look through all of them each time.
+const WORTH_A_REVIEW: u64 = 64 << 10;
 
 /// The bounds on retry records.
 #[derive(Clone, Copy, Debug)]
@@ -67,9 +70,26 @@ struct Balance {
 #[derive(Default)]
 struct Sum {
     bytes: u64,
+    /// No account has more.
+    largest: u64,
+    /// The place of the one that had so much.
+    largest_at: usize,
+    /// A capacity, and the slack that it leaves. That is zero once it may have shrunk.
+    slack: (u64, u64),
     /// The account and the size of the record that took the sum over half of its room. That one may be of any size, or else
     /// a large result could never be had. So it must not count against the others.
     excused: Option<(Key, u64)>,
+}
+
+impl Sum {
+    /// The account at this place had `before`, and now has so many `bytes`.
+    #[inline]
+    fn note(&mut self, place: usize, before: u64, bytes: u64) {
+        (self.bytes, self.slack.1) = (self.bytes + bytes - before, 0);
+        if bytes > self.largest {
+            (self.largest, self.largest_at) = (bytes, place);
+        }
+    }
 }
 
 fn page_of(account: &[u8]) -> u8 {
@@ -97,15 +117,45 @@ impl Accounts {
         &self.limits
     }
 
+    /// The [slack](Self::work_out_slack) for this capacity, if it is known. Otherwise zero.
+    #[inline(always)]
+    pub(crate) fn known_slack(&self, role: Role, capacity: u64) -> u64 {
+        let (known_for, slack) = self.sums[role as usize].slack;
+        if known_for == capacity { slack } else { 0 }
+    }
+
+    /// What a role's accounts may have each, if together they may have `capacity`; and how much any of them can grow before it
+    /// has a `fraction`th of that, or before they have half of their room. The first holds only if the second is above zero.
+    #[inline]
+    pub(crate) fn work_out_slack(&mut self, role: Role, capacity: u64, fraction: u64) -> (u64, u64) {
+        let (quota, is_whole) = (self.bound_of(role).min(capacity / 2), self.next_page == self.loaded_pages.len());
+        let sum = &mut self.sums[role as usize];
+        let slack = (quota / fraction).saturating_sub(sum.largest).min((capacity / 2).saturating_sub(sum.bytes));
+        sum.slack = (capacity, if sum.excused.is_none() && is_whole { slack } else { 0 });
+        (quota, sum.slack.1)
+    }
+
+    /// Looks for each role's largest account again, once the one that was has lost half. Otherwise one subject's burst would
+    /// leave its role without slack for the rest of the term.
+    pub(crate) fn review_largest(&mut self) {
+        for (role, sum) in self.sums.iter_mut().enumerate().filter(|(_, sum)| sum.largest >= WORTH_A_REVIEW) {
+            let accounts = self.balances.iter().enumerate().filter(|(_, it)| role_of(&it.account) as usize == role);
+            let holder = &self.balances[sum.largest_at];
+            if holder.bytes < sum.largest / 2 || role_of(&holder.account) as usize != role {
+                (sum.largest, sum.largest_at) = accounts.map(|(place, it)| (it.bytes, place)).max().unwrap_or_default();
+            }
+        }
+    }
+
     /// False only if no caller of this role has a record on the shard.
     #[inline]
     pub(crate) fn may_have_any(&self, role: Role) -> bool {
         self.sums[role as usize].bytes > 0 || self.next_page < self.loaded_pages.len()
     }
 
-    #[inline]
-    fn bound(&self, account: &[u8]) -> u64 {
-        if role_of(account) == Role::Player { self.limits.player_bytes } else { self.limits.server_bytes }
+    #[inline(always)]
+    fn bound_of(&self, role: Role) -> u64 {
+        if role == Role::Player { self.limits.player_bytes } else { self.limits.server_bytes }
     }
 
     #[inline]
@@ -127,6 +177,7 @@ impl Accounts {
     pub(crate) fn admit(&mut self, account: &[u8], bytes: u64, capacity: u64) -> bool {
         let sum = self.sum_of(account);
         if sum.bytes <= capacity / 2 {
+            sum.slack.1 = 0;
             sum.excused = (sum.bytes + bytes > capacity / 2).then(|| (Key::from_slice(account), bytes));
             return true;
         }
@@ -177,19 +228,6 @@ impl Accounts {
     fn is_latest(&self, account: &[u8]) -> bool {
         self.balances.get(self.latest).is_some_and(|balance| same_key(&balance.account, account))
     }
-
-    /// Fetches what [`Self::fetch_balance`] will read, unless the account has just been used.
-    #[inline]
-    pub(crate) fn fetch_index(&self, account: &[u8], burst: &mut Burst) -> Option<KeyHash> {
-        let hash = (!self.is_latest(account)).then(|| KeyHash::of(account))?;
-        burst.add(self.places.first_entry(hash)?);
-        Some(hash)
-    }
-
-    #[inline]
-    pub(crate) fn fetch_balance(&self, hash: KeyHash, burst: &mut Burst) {
-        self.places.places(hash).next().inspect(|&place| burst.add(&self.balances[place]));
-    }
 }
 
 impl State {
@@ -223,7 +261,12 @@ impl State {
             self.accounts.next_page += 1;
             self.load_accounts(page);
         }
-        fair_share(self.accounts.bound(account), MIN_ALLOWANCE, self.accounts.used(account, capacity), capacity)
+        fair_share(
+            self.accounts.bound_of(role_of(account)),
+            MIN_ALLOWANCE,
+            self.accounts.used(account, capacity),
+            capacity,
+        )
     }
 
     fn load_accounts(&mut self, page: u8) {
@@ -233,8 +276,8 @@ impl State {
         let cells = read_table(&*self.committed, &join(&[ACCOUNT_PAGES, &[page]]));
         for (account, bytes) in self.checked(cells).scan(&[]) {
             let bytes = self.checked(decode(bytes));
-            self.accounts.sum_of(account).bytes += bytes;
-            self.accounts.open(account, bytes);
+            let place = self.accounts.open(account, bytes);
+            self.accounts.sum_of(account).note(place, 0, bytes);
         }
     }
 
@@ -245,8 +288,7 @@ impl State {
         let bytes = balance.bytes + new;
         debug_assert!(bytes >= old || self.log.damage.is_found(), "an account holds the charges of all its records");
         let before = std::mem::replace(&mut balance.bytes, bytes.saturating_sub(old));
-        let sum = &mut self.accounts.sums[role_of(account) as usize];
-        sum.bytes = sum.bytes + balance.bytes - before;
+        self.accounts.sums[role_of(account) as usize].note(place, before, balance.bytes);
         if !std::mem::replace(&mut balance.is_unlogged, true) {
             self.accounts.unlogged.push(place);
         }
@@ -264,11 +306,15 @@ impl State {
     }
 
     /// A record in this page is about to count for `new` bytes instead of `old` ones.
-    #[inline]
+    #[inline(always)]
     pub(in crate::state) fn change_charge(&mut self, slot: Slot, key: &[u8], old: u64, new: u64) {
-        if old != new
-            && let Some(account) = account_of(key)
-        {
+        if old != new {
+            self.charge_account(slot, key, old, new);
+        }
+    }
+
+    fn charge_account(&mut self, slot: Slot, key: &[u8], old: u64, new: u64) {
+        if let Some(account) = account_of(key) {
             let page = &self.pages[slot];
             for capture in self.log.captures.iter_mut().filter(|capture| capture.subtree.covers(page.path.as_str())) {
                 capture.share.include(&page.path, &page.key(), page.cells.scan(CLIENT));

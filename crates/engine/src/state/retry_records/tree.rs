@@ -5,12 +5,12 @@
 //! below that bound that no earlier child has. The last pointer's bound is above every key. No leaf but the root is
 //! empty. Pages are never merged, since records are all forgotten in time.
 
-use loom_pages::{Position, Series, Write};
+use loom_pages::{Pen, Position, Series, Survey, Write};
 use smallvec::SmallVec;
 
 use super::hints::Hint;
 use crate::state::layout::{CLIENT, Key, RECORD_PAGE, RECORD_POINTER, SENDER, join};
-use crate::state::record_charges::charge;
+use crate::state::record_charges::{charge, charge_by_length};
 use crate::state::record_key::is_record;
 use crate::state::{OWN_PAGE, Page, Slot, State};
 
@@ -39,6 +39,12 @@ impl Page {
     #[inline(always)]
     pub(in crate::state) fn is_branch(&self) -> bool {
         self.cells.get(LAST_POINTER).is_some()
+    }
+
+    /// Whether its records may grow by so much.
+    #[inline(always)]
+    fn has_capacity(&self, growth: usize, limit: usize) -> bool {
+        self.cells.bytes() + growth <= limit || self.cells.bytes_between(RECORD_POINTER, PAST_RECORDS) + growth <= limit
     }
 }
 
@@ -102,14 +108,70 @@ impl State {
         RecordPlace { home, leaf, position, changes: self.record_changes }
     }
 
-    /// Where the record is that was found at `place`, unless any record has changed since. A run may have shifted the cells of its
-    /// page meanwhile.
+    /// Finds a record and surveys it for a join with this floor. It first looks at `guess` in the address's own page, since no other
+    /// page has a record that is there.
     #[inline(always)]
-    pub(crate) fn find_record_again(&self, place: RecordPlace, key: &[u8]) -> Option<RecordPlace> {
-        (place.changes == self.record_changes).then(|| RecordPlace {
-            position: place.position.and_then(|earlier| self.pages[place.leaf].cells.find_near(earlier, key)),
-            ..place
-        })
+    pub(crate) fn survey_record(
+        &mut self,
+        home: Slot,
+        key: &[u8],
+        guess: Position,
+        floor: u64,
+    ) -> Option<(RecordPlace, Survey)> {
+        let mut place = RecordPlace { home, leaf: home, position: Some(guess), changes: self.record_changes };
+        let mut record = self.pages[home].cells.value_near(guess, key);
+        if record.is_none() {
+            place = self.seek_record(home, key);
+            record = self.record_at(place);
+        }
+        Some((place, Survey::of(record, floor)?))
+    }
+
+    #[inline(never)]
+    fn seek_record(&mut self, home: Slot, key: &[u8]) -> RecordPlace {
+        self.find_record(home, key)
+    }
+
+    /// Adds an [item](Survey::append) to the record that was surveyed at `place`, if the two then have at most `capacity`.
+    /// False if anything is unusual, and then nothing has been done.
+    #[inline(always)]
+    pub(crate) fn append_to_record(
+        &mut self,
+        (place, survey): &(RecordPlace, Survey),
+        key: &[u8],
+        capacity: usize,
+        (item, write): ((u64, u64, usize), impl FnOnce(&mut Pen<'_>)),
+    ) -> bool {
+        if !self.snapshots.is_empty() || place.changes != self.record_changes {
+            return false;
+        }
+        let (limit, page) = (self.record_page_bytes(), &mut self.pages[place.leaf]);
+        let (position, old) = match place.position {
+            Some(position) if let Some(old) = page.cells.value_near(position, key) => (Some(position), old),
+            // A run has shifted the cells of its page.
+            Some(_) if let Some(position) = page.cells.find(key) => (Some(position), page.cells.value_at(position)),
+            _ => (None, &[][..]),
+        };
+        let Some(new) = survey.append(old, item, &mut self.pad, write) else { return false };
+        let (old_bytes, new_bytes) = (position.map(|_| old.len()), new.cell().len());
+        let growth = old_bytes.map_or(key.len().wrapping_add(new_bytes), |old| new_bytes.saturating_sub(old));
+        if new.change_bytes().wrapping_add(survey.item_bytes as usize) > capacity
+            || (growth > 0 && !page.has_capacity(growth, limit))
+        {
+            return false;
+        }
+        let charge = |bytes| charge_by_length(&page.path, key, bytes);
+        let (old_charge, new_charge) = (old_bytes.map_or(0, charge), charge(new_bytes));
+        // A move counts a page's records as they were before the change.
+        if old_charge != new_charge && !self.log.captures.is_empty() {
+            return false;
+        }
+        self.accounts.note_written(charge(new.change_bytes()));
+        self.record_changes += 1;
+        page.cells.put_joined(position, key, new.cell());
+        page.log_write(&mut self.log, &mut self.resident_bytes, Write::Join(key, new.into_change()));
+        self.change_charge(place.leaf, key, old_charge, new_charge);
+        true
     }
 
     #[inline(always)]
@@ -119,25 +181,8 @@ impl State {
 
     /// Joins a series to the record with this key. Usually only that series is logged, and not the whole record.
     pub(crate) fn join_record(&mut self, place: RecordPlace, key: &[u8], series: &[u8]) {
-        self.join_record_with(place, key, series, Series::join_cells);
-    }
-
-    /// The same for a series whose items all come after the record's, which are then not read.
-    #[inline]
-    pub(crate) fn append_to_record(&mut self, place: RecordPlace, key: &[u8], series: &[u8]) {
-        self.join_record_with(place, key, series, Series::join_later_cell);
-    }
-
-    #[inline(always)]
-    fn join_record_with(
-        &mut self,
-        place: RecordPlace,
-        key: &[u8],
-        series: &[u8],
-        join: impl FnOnce(Option<&[u8]>, &[u8], &mut Vec<u8>),
-    ) {
         let mut joined = std::mem::take(&mut self.joined);
-        join(self.record_at(place), series, &mut joined);
+        Series::join_cells(self.record_at(place), series, &mut joined);
         self.put_joined(place, key, series, &joined);
         joined.clear();
         joined.shrink_to(self.accounts.limits().page_bytes);
@@ -223,9 +268,12 @@ impl State {
 
     #[inline]
     fn has_capacity(&self, page: Slot, growth: usize) -> bool {
-        let (cells, limit) =
-            (&self.pages[page].cells, self.accounts.limits().page_bytes.min(self.max_record_page_bytes));
-        cells.bytes() + growth <= limit || cells.bytes_between(RECORD_POINTER, PAST_RECORDS) + growth <= limit
+        self.pages[page].has_capacity(growth, self.record_page_bytes())
+    }
+
+    #[inline(always)]
+    fn record_page_bytes(&self) -> usize {
+        self.accounts.limits().page_bytes.min(self.max_record_page_bytes)
     }
 
     /// The clock only rises for an address, so no number is used twice.
@@ -375,13 +423,21 @@ mod tests {
         let mut state = State::load(ShardId(1), Box::new(NoPages), Default::default(), Default::default()).unwrap();
         let (home, key) =
             (state.admit(&Path::root(), Default::default()), client_key(&Caller::new("s", Role::Player), "c"));
-        let without = state.find_record(home, &key);
-        state.put_record(home, &key, b"record");
-        assert!(state.find_record_again(without, &key).is_none(), "the record would be taken for missing");
+        let survey = |state: &mut State| state.survey_record(home, &key, Position::default(), 0).unwrap();
+        let append = |state: &mut State, surveyed, seq| {
+            state.append_to_record(surveyed, &key, 1000, ((seq, 0, 1), |pen: &mut Pen<'_>| pen.bytes(b"r")))
+        };
+        let without = survey(&mut state);
+        assert!(append(&mut state, &without, 1));
+        assert!(!append(&mut state, &without, 2), "the record would be taken for missing");
 
-        let with = state.find_record(home, &key);
+        // Out of the page itself, and into a leaf.
+        let head = state.record(home, &key).unwrap().to_vec();
+        state.remove_record(home, &key);
+        state.put_record(home, &key, &head);
+        let with = survey(&mut state);
         state.write(home, Write::Put(b"\0an entry before it", b"entry"));
-        let again = state.find_record_again(with, &key).unwrap();
-        assert_eq!(state.record_at(again), Some(&b"record"[..]));
+        assert!(append(&mut state, &with, 2));
+        assert!(Series::decode(state.record(home, &key).unwrap()).unwrap().items().map(|it| it.number).eq([1, 2]));
     }
 }
