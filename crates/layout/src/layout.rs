@@ -41,6 +41,12 @@ pub const LAST_OLD_CALL: &[u8] = b"last old call";
 pub const ISSUERS: &[u8] = b"issuers";
 /// Another: the [`first_incarnation`](super::State::first_incarnation), unless that is 0.
 pub const FIRST_INCARNATION: &[u8] = b"first incarnation";
+/// The cell of a shard that has closed, and so takes no subtree again.
+pub const SHARD_CLOSED: &[u8] = b"closed";
+/// In the root shard: a cell for each shard that has retired, in the page that a hash of its id names.
+pub const RETIRED_PAGES: &[u8] = b"!retired";
+/// The latest of those, with their dates.
+pub const LATELY_RETIRED_PAGE: &[u8] = b"!lately retired";
 pub const MAP_PAGE: &[u8] = b"!map";
 pub const INTENTS_PAGE: &[u8] = b"!intents";
 pub const DECISIONS_PAGE: &[u8] = b"!decisions";

@@ -152,6 +152,19 @@ pub enum BetweenShards {
 
     /// Brings the root's shared tables to every shard.
     Sharing(Box<Sharing>),
+
+    /// A part of what a closed shard leaves to the root shard.
+    Bequest(Box<Bequest>),
+    /// The root shard has that shard's map up to this entry. It is sent after commit.
+    Inherited(Box<Path>),
+}
+
+/// The next entries of a closed shard's map. A bequest without any is the last, and has the shard retire.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bequest {
+    pub routes: Vec<Route>,
+    /// In the last: the commits of other shards on which it has relied.
+    pub reliances: Vec<(ShardId, loom_units::Commit)>,
 }
 
 /// Goes from a shard that has a map entry to the present owner of its address.
@@ -174,6 +187,7 @@ impl BetweenShards {
         match self {
             Self::FollowUp(_) | Self::Prepare(_) | Self::QueryStatus { .. } => true,
             Self::RaiseBarrier(_) | Self::Offer(_) | Self::Chunk(_) => true,
+            Self::Bequest(bequest) => !bequest.routes.is_empty(),
             Self::Sharing(sharing) => matches!(**sharing, Sharing::Ask(_)),
             Self::Resolve(resolution) => resolution.stamp.is_some(),
             _ => false,

@@ -1,5 +1,8 @@
 //! A lane's guesses of which shard owns which subtree. A wrong one costs a hop, never a wrong answer.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use loom_protocol::Path;
 use loom_units::{HashMap, ShardId};
 use serde::{Deserialize, Serialize};
@@ -18,6 +21,9 @@ pub struct Route {
     pub epoch: u64,
 }
 
+/// The shards that a lane knows to have retired. The root shard has inherited their maps.
+pub type RetiredShards = Arc<BTreeSet<ShardId>>;
+
 /// The routes that a lane has heard of. Its gateway and its engines share them.
 #[derive(Debug, Default)]
 pub struct Routes {
@@ -29,6 +35,7 @@ pub struct Routes {
     /// The maps of silent shards, which answer in their stead. To learn from such a map once is not enough, since any later
     /// redirect or map may bring back a stale route to its shard.
     silent: HashMap<ShardId, SilentMap>,
+    retired: RetiredShards,
 }
 
 /// The map of a shard that does not answer, as one of its replicas has it.
@@ -91,13 +98,26 @@ impl Routes {
         // Maps of different ages may form a circle. Without one, no shard is reached twice by the same prefix.
         for _ in 0..self.silent.len() * path.lineage().count() {
             let Some(next) = self.silent.get(&hop.shard).and_then(|map| map.next_hop(path, hop)) else { break };
-            hop = next;
+            hop = Hop { shard: self.in_place_of(next.shard), ..next };
         }
         Some(hop.shard)
     }
 
+    /// The routes to these shards lead to the root shard from now on.
+    pub fn pass_by_retired(&mut self, retired: &RetiredShards) {
+        let Some(root) = self.root else { return };
+        self.retired = retired.clone();
+        self.silent.retain(|shard, _| !retired.contains(shard));
+        self.known.values_mut().filter(|known| retired.contains(&known.0)).for_each(|known| known.0 = root);
+    }
+
+    fn in_place_of(&self, shard: ShardId) -> ShardId {
+        self.root.filter(|_| self.retired.contains(&shard)).unwrap_or(shard)
+    }
+
     /// Takes in a route, unless a newer one is known.
     pub fn learn(&mut self, route: Route) {
+        let route = Route { shard: self.in_place_of(route.shard), ..route };
         if self.known.len() >= MAX_ROUTES {
             self.known.clear();
         }

@@ -19,6 +19,7 @@ use super::world::World;
 /// `clock` is above that of every shard, and stays above the numbers that follow-ups are given.
 pub(super) fn resolve(
     shards: &BTreeMap<ShardId, Tables>,
+    retired: &BTreeSet<ShardId>,
     world: &mut World<'_>,
     clock: &mut u64,
     findings: &mut Vec<Finding>,
@@ -37,7 +38,9 @@ pub(super) fn resolve(
                 .filter_map(|&id| find(id))
                 .for_each(|intent| apply(intent, decision.stamp, shard, world, clock));
             // An intent's id is its shard's clock. One that is missing behind the clock has been applied.
-            if listed.iter().any(|id| participant.is_none_or(|tables| tables.clock < id.0)) {
+            let is_lost = listed.iter().any(|id| participant.is_none_or(|tables| tables.clock < id.0));
+            // A retired shard had applied it before it gave its subtrees away.
+            if is_lost && (!retired.contains(&shard) || world.owners.shards().contains(&shard)) {
                 let (stamp, coordinator) = (decision.stamp, attempt.shard);
                 let message = format!(
                     "The event with the stamp {stamp} took effect on the shard {:016x}, and its part on {:016x} is lost.",
@@ -47,7 +50,7 @@ pub(super) fn resolve(
             }
         }
     }
-    findings.extend(in_doubt(shards, world).into_values().map(|contexts| {
+    findings.extend(in_doubt(shards, retired, world).into_values().map(|contexts| {
         let names = Vec::from_iter(contexts.iter().map(Path::as_str)).join(", ");
         let message = format!("An event's changes to {names} are dropped. It may have taken effect elsewhere.");
         Finding { sort: Sort::InDoubt, contexts: contexts.into_iter().collect(), message }
@@ -79,7 +82,11 @@ fn apply(intent: &Intent, stamp: Stamp, shard: ShardId, world: &mut World<'_>, c
 ///
 /// The decision may be in what its coordinator has lost. Or the coordinator has forgotten it, because the participant had applied
 /// it in what that has lost.
-fn in_doubt(shards: &BTreeMap<ShardId, Tables>, world: &World<'_>) -> BTreeMap<AttemptId, BTreeSet<Path>> {
+fn in_doubt(
+    shards: &BTreeMap<ShardId, Tables>,
+    retired: &BTreeSet<ShardId>,
+    world: &World<'_>,
+) -> BTreeMap<AttemptId, BTreeSet<Path>> {
     let mut attempts = BTreeMap::<_, BTreeSet<_>>::new();
     for (&shard, participant) in shards {
         for intent in &participant.intents {
@@ -87,7 +94,7 @@ fn in_doubt(shards: &BTreeMap<ShardId, Tables>, world: &World<'_>) -> BTreeMap<A
             let is_known = |coordinator: &Tables| {
                 coordinator.decisions.contains_key(&intent.attempt) || coordinator.is_intact && participant.is_intact
             };
-            if coordinator.is_some_and(is_known) {
+            if coordinator.is_some_and(is_known) || retired.contains(&intent.attempt.shard) && participant.is_intact {
                 continue;
             }
             let changed = intent.effects.iter().map(|(page, ..)| &intent.pages[*page]);

@@ -2,7 +2,7 @@
 //!
 //! A shard is *intact* if it is proven to have every commit. Any other is as it was at some earlier time, or is gone. If all are
 //! intact, the result is what the cluster would have served. Otherwise one rule settles each disagreement: an intact shard's word
-//! wins. Whatever is known to be lost, half done or mended is a [`Finding`].
+//! wins. A shard that has retired had no intent or decision left, and an old disk of it counts only where nothing else has a path. Whatever is known to be lost, half done or mended is a [`Finding`].
 //!
 //! | step | in |
 //! | --- | --- |
@@ -27,7 +27,7 @@ mod world;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::stored::{Damaged, Kind as Effect};
-use loom_engine::stored::{LAYOUT, expiry_part};
+use loom_engine::stored::{LAYOUT, expiry_part, read_retired};
 use loom_layout::layout::{CHILD, STATE, join};
 use loom_pages::{Cells, Write};
 use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
@@ -50,6 +50,8 @@ pub struct Rescue<'a> {
     pub kinds: Vec<Kind>,
     /// All that is known to be amiss.
     pub findings: Vec<Finding>,
+    /// The shards that had retired.
+    retired: BTreeSet<ShardId>,
     world: World<'a>,
     /// The contexts that the world is not to have.
     left_out: BTreeSet<Path>,
@@ -81,33 +83,43 @@ impl<'a> Rescue<'a> {
         open: OpenShard<'a>,
         lacks: impl Fn(ShardId, Commit) -> bool,
     ) -> Result<Self, Damaged> {
-        let (mut tables, mut kinds) = (BTreeMap::new(), BTreeMap::new());
+        let (mut tables, mut kinds, mut retired) = (BTreeMap::new(), BTreeMap::new(), BTreeSet::new());
         for (&shard, &is_intact) in shards {
             let pages = open(shard)?;
+            retired.append(&mut read_retired(&*pages)?);
             tables.insert(shard, Tables::load(shard, is_intact, &*pages)?);
             kinds
                 .extend(loom_engine::read_kinds(&*pages, &Default::default())?.into_iter().map(|it| (it.digest(), it)));
+        }
+        for (_, tables) in tables.iter_mut().filter(|(shard, _)| retired.contains(shard)) {
+            tables.is_intact = false;
         }
         let kinds: Vec<Kind> = kinds.into_values().collect();
         let mut findings = Vec::new();
         let mut world = World::new(open, Owners::settle(&tables, &mut findings));
         let relied_on = tables.values().flat_map(|tables| tables.reliances.all());
-        let missed = relied_on.filter(|&(_, shard, commit)| shards.get(&shard) == Some(&true) && lacks(shard, commit));
+        let missed = relied_on
+            .filter(|&(_, shard, commit)| tables.get(&shard).is_some_and(|it| it.is_intact) && lacks(shard, commit));
         for shard in BTreeSet::from_iter(missed.map(|(_, shard, _)| shard)) {
             findings.push(Finding::of_missing_commits(shard, world.owners.subtrees(shard)));
         }
         moves::finish(&tables, &mut world)?;
         world.edit(&Path::root(), Effect::Clear, &join(&[CHILD, DIRECTORY_KIND.as_bytes(), b":"]), &[]);
         let mut clock = tables.values().map(|tables| tables.clock).max().unwrap_or(0);
-        intents::resolve(&tables, &mut world, &mut clock, &mut findings);
+        intents::resolve(&tables, &retired, &mut world, &mut clock, &mut findings);
         let left_out = tree::mend(&mut world, &kinds, &mut findings)?;
         let expiries = tables.values().filter_map(|it| expiry_part(&it.expiry, &it.floors, &Path::root())).collect();
-        Ok(Self { stamp: Stamp { clock: clock + 1, shard: 0 }, kinds, findings, world, left_out, expiries })
+        Ok(Self { stamp: Stamp { clock: clock + 1, shard: 0 }, kinds, findings, retired, world, left_out, expiries })
     }
 
     /// The outermost subtrees that are taken from this shard.
     pub fn subtrees(&self, shard: ShardId) -> Vec<Path> {
         self.world.owners.subtrees(shard)
+    }
+
+    /// Whether the shard had retired, and nothing is taken from what is left of it.
+    pub fn does_without(&self, shard: ShardId) -> bool {
+        self.retired.contains(&shard) && self.subtrees(shard).is_empty()
     }
 
     /// Hands every part to `take`, in chunks that each fit one import.

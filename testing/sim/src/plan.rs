@@ -159,6 +159,7 @@ pub(crate) struct Plan {
     pub(crate) pipeline: usize,
     pub(crate) event_interval: Duration,
     pub(crate) move_interval: Duration,
+    pub(crate) retirement_interval: Option<Duration>,
     /// A kind that is here twice is twice as likely.
     pub(crate) faults: Vec<Fault>,
     pub(crate) fault_interval: Duration,
@@ -190,6 +191,7 @@ impl Plan {
             clients: 2 + random.index(7),
             pipeline: random.pick(&[1, 3, 6]),
             event_interval: ms(if is_gentle { 200 } else { random.pick(&[30, 100, 200]) }) * stretch,
+            retirement_interval: None,
             move_interval: random.between(ms(30), ms(1000)) * stretch,
             faults,
             fault_interval: random.between(ms(100), ms(1000)) * stretch.min(3),

@@ -103,6 +103,9 @@ pub const TASK_SEEDS: Range<u64> = 6_500_000_000..6_600_000_000;
 /// the grove.
 pub const OVERLOAD_SEEDS: Range<u64> = 4_500_000_000..5_000_000_000;
 
+/// In these seeds the busy shards keep retiring. They play several workloads in turn.
+pub const RETIREMENT_SEEDS: Range<u64> = 5_000_000_000..5_100_000_000;
+
 /// These seeds play the skirmish (mirrors).
 pub const MIRROR_SEEDS: Range<u64> = 6_700_000_000..6_800_000_000;
 
@@ -132,6 +135,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if STRAINED_SEEDS.contains(&seed) => run_strained(seed, backups),
+        _ if RETIREMENT_SEEDS.contains(&seed) => run_with_retirements(seed, backups),
         (_, true) if OVERLOAD_SEEDS.contains(&seed) => run::<Emberfall>(seed, backups),
         (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
@@ -225,6 +229,23 @@ fn run_strained(seed: u64, backups: bool) -> Result<Summary, Violation> {
     follow(&plan, random, backups)
 }
 
+fn run_with_retirements(seed: u64, backups: bool) -> Result<Summary, Violation> {
+    let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
+    let mut plan = Plan::draw(&mut random);
+    plan.retirement_interval = Some(Duration::from_millis(random.pick(&[500, 2000, 6000])));
+    let workloads = [
+        follow::<Emberfall>,
+        follow::<Grove>,
+        follow::<Caravan>,
+        follow::<Inn>,
+        follow::<Realm>,
+        follow::<Arcade>,
+        follow::<Skirmish>,
+        follow::<Fair>,
+    ];
+    workloads[seed as usize % workloads.len()](&plan, random, backups)
+}
+
 fn follow<W: Workload>(plan: &Plan, mut random: Random, backups: bool) -> Result<Summary, Violation> {
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
@@ -237,6 +258,8 @@ fn follow<W: Workload>(plan: &Plan, mut random: Random, backups: bool) -> Result
     if backups {
         simulation.insist_on_backup()?;
     }
+    let retired = simulation.cluster.retired_shards();
+    simulation.cluster.cases.add("shard retired", retired);
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
     Ok(Summary {
         simulated: simulation.cluster.time() - Moment(0),

@@ -12,7 +12,9 @@ use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use loom_protocol::backup::Extent;
 use loom_protocol::operator::Ban;
+use loom_replica::BestReplica;
 use loom_rescue::{Rescue, Side, Sort};
+use loom_units::ShardId;
 use serde_json::json;
 
 use super::destination::Destination;
@@ -179,12 +181,17 @@ impl Report<'_> {
         self.unproven() == 0 && self.rescue.findings.is_empty()
     }
 
+    /// A node that was down may still have a replica of a shard that has retired.
+    fn shards(&self) -> impl Iterator<Item = (&ShardId, &Option<BestReplica>)> {
+        self.disks.shards.iter().filter(|&(&shard, _)| !self.rescue.does_without(shard))
+    }
+
     fn unproven(&self) -> usize {
-        self.disks.shards.values().filter(|best| best.as_ref().is_none_or(|best| !best.doubts.is_empty())).count()
+        self.shards().filter(|(_, best)| best.as_ref().is_none_or(|best| !best.doubts.is_empty())).count()
     }
 
     fn to_json(&self, header: &Header) -> serde_json::Value {
-        let shards = self.disks.shards.iter().map(|(&shard, best)| {
+        let shards = self.shards().map(|(&shard, best)| {
             json!({
                 "id": format!("{:016x}", shard.0),
                 "node": best.as_ref().map(|best| best.node()),
@@ -206,7 +213,7 @@ impl Report<'_> {
 
     fn to_text(&self) -> String {
         let mut lines = Vec::from_iter(self.disks.directories.iter().flat_map(remarks));
-        for (&shard, best) in &self.disks.shards {
+        for (&shard, best) in self.shards() {
             match best {
                 None => lines.push(format!("The shard {:016x} is lost: no replica of it can be read.", shard.0)),
                 Some(best) if best.doubts.is_empty() => {}
@@ -225,7 +232,7 @@ impl Report<'_> {
         lines.extend(self.rescue.findings.iter().map(|finding| finding.message.clone()));
         lines.extend(self.side_file.iter().map(|path| format!("What is left out is in {}.", path.display())));
         let (name, Totals { contexts, bytes }) = (self.args.file.display(), self.totals);
-        let shards = self.disks.shards.len();
+        let shards = self.shards().count();
         lines.push(format!(
             "{name} holds {} contexts, {}. Shards that are proven intact: {} of {shards}.",
             HumanCount(contexts),

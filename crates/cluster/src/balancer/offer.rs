@@ -105,6 +105,8 @@ pub enum Why {
     WithOwner,
     /// It has been deleted, and its address returns to its owner.
     Deleted,
+    /// Its shard is retiring.
+    Retired,
 }
 
 impl Why {
@@ -119,6 +121,7 @@ impl Why {
             Self::Pinned => "pinned",
             Self::WithOwner => "with_owner",
             Self::Deleted => "deleted",
+            Self::Retired => "retired",
         }
     }
 }

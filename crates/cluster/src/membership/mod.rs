@@ -326,6 +326,7 @@ impl Membership {
 
     /// Call this now and then, with the cluster's time. Returns whether any has gone.
     pub fn forget_old_directives(&mut self, unix_ms: u64) -> bool {
+        self.state.directory.forget_old_retirements(unix_ms);
         !self.state.directory.forget_old_directives(unix_ms).is_empty()
     }
 

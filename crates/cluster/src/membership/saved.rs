@@ -220,7 +220,7 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
                 Record::Node(NodeRecord { peer_address: String::new(), client_address: String::new(), ..node })
             }
             // They may be later than the snapshots of the shard's own disks, and must not outrank what the fork makes of those.
-            (Record::History(_) | Record::Issuers(_), Some(_)) => continue,
+            (Record::History(_) | Record::Issuers(_) | Record::Retired(_), Some(_)) => continue,
             (Record::Shard(shard), Some(_)) => Record::Shard(ShardRecord { term: shard.term.min(Term(1)), ..shard }),
             (record, _) => record,
         };

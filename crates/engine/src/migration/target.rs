@@ -169,7 +169,7 @@ impl IncomingMoves {
         Some(incoming)
     }
 
-    /// `is_leaving` says that a move from this shard overlaps the offered subtree.
+    /// `is_leaving` says that a move from this shard overlaps the offered subtree, or that the shard has closed.
     pub(crate) fn handle_offer(&mut self, core: &mut Core, offer: Offer, is_leaving: bool) {
         if self.moves.contains_key(&offer.attempt) {
             return;

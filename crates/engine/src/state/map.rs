@@ -2,7 +2,8 @@
 //!
 //! The map holds boundaries only. The longest entry that contains a path decides: it names this shard, or the shard
 //! to which the path was last known to go. Entries of the second kind are never dropped while they matter, so
-//! following them from any shard that ever owned a path leads to the one that owns it now.
+//! following them from any shard that ever owned a path leads to the one that owns it now. The root shard inherits the
+//! entries of a shard that retires, and stands in for it.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -14,7 +15,10 @@ use loom_units::ShardId;
 use super::layout::{MAP_PAGE, decode, encode};
 use super::subtree::Subtree;
 use super::{Committed, Damaged, Log, read_table};
-use crate::routes::Route;
+use crate::routes::{RetiredShards, Route};
+
+/// So many entries that name retired shards are changed in one batch.
+const DEAD_ENDS_AT_ONCE: usize = 1024;
 
 /// Shards that have given a subtree away, each with the entry that this left in its map.
 pub(crate) type Givers = Vec<(ShardId, Route)>;
@@ -31,6 +35,9 @@ pub struct Map {
     /// For some entries, the shards from which the subtree has come here, each with the epoch of its last such move.
     /// It is not stored, since those shards also ask.
     sources: BTreeMap<Path, BTreeMap<ShardId, u64>>,
+    retired: RetiredShards,
+    /// Whether some entry may name one of those.
+    has_dead_ends: bool,
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -46,7 +53,15 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0, sources: BTreeMap::new() }
+        Self {
+            me,
+            routes,
+            version: 0,
+            changes: 0,
+            sources: BTreeMap::new(),
+            retired: RetiredShards::default(),
+            has_dead_ends: false,
+        }
     }
 
     /// All its entries.
@@ -188,16 +203,58 @@ impl Map {
         self.givers(&route.prefix, sources)
     }
 
-    /// The entries beyond `last` that only pass calls on, and that could be [absorbed](Self::absorb).
-    pub(crate) fn leftovers_after(&self, last: Option<&Path>) -> impl Iterator<Item = &Route> {
+    /// The root shard takes in an entry of a closed shard's map, as if it had held that subtree itself.
+    pub(crate) fn inherit(&mut self, route: &Route, log: &mut Log) {
+        let is_newer = self.routes.get(&route.prefix).is_none_or(|known| known.epoch < route.epoch);
+        if is_newer && route.shard != self.me && !self.owns(&route.prefix) {
+            self.set(route.clone(), log);
+        }
+    }
+
+    pub(crate) fn retired(&self) -> &RetiredShards {
+        &self.retired
+    }
+
+    pub(crate) fn learn_of_retired(&mut self, retired: RetiredShards) {
+        (self.retired, self.has_dead_ends) = (retired, true);
+    }
+
+    /// Points some of the entries that name retired shards at the `root` shard. That drops its own, since it has inherited a newer
+    /// one above each. Returns whether more are left.
+    pub(crate) fn pass_by_retired(&mut self, root: ShardId, log: &mut Log) -> bool {
+        if !self.has_dead_ends || log.is_full() {
+            return self.has_dead_ends;
+        }
+        // To drop a boundary would give the root shard what lies beyond it.
+        let is_dead =
+            |route: &&Route| self.retired.contains(&route.shard) && !(self.me == root && self.is_boundary(route));
+        let dead = Vec::from_iter(self.routes.values().filter(is_dead).take(DEAD_ENDS_AT_ONCE).cloned());
+        self.has_dead_ends = dead.len() == DEAD_ENDS_AT_ONCE;
+        for route in dead {
+            if self.me == root {
+                self.remove(&route.prefix, log)
+            } else {
+                self.set(Route { shard: root, ..route }, log)
+            }
+        }
+        self.has_dead_ends
+    }
+
+    /// The entries beyond `last`, in order.
+    pub(crate) fn routes_after(&self, last: Option<&Path>) -> impl Iterator<Item = &Route> + use<'_> {
         let later = self.routes.range::<Path, _>((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        later.map(|(_, route)| route)
+    }
+
+    /// Those of them that only pass calls on, and that could be [absorbed](Self::absorb).
+    pub(crate) fn leftovers_after(&self, last: Option<&Path>) -> impl Iterator<Item = &Route> {
         let is_leftover = |route: &&Route| {
             route.shard != self.me
                 && !route.prefix.is_root()
                 && !self.is_boundary(route)
                 && self.beneath(&route.prefix).next().is_none()
         };
-        later.map(|(_, route)| route).filter(is_leftover)
+        self.routes_after(last).filter(is_leftover)
     }
 
     fn owns_parent(&self, path: &Path) -> bool {
@@ -210,6 +267,7 @@ impl Map {
 
     fn set(&mut self, route: Route, log: &mut Log) {
         self.changes += 1;
+        self.has_dead_ends |= self.retired.contains(&route.shard);
         log.write_table(MAP_PAGE, Write::Put(route.prefix.as_str().as_bytes(), &encode(&route)));
         self.routes.insert(route.prefix.clone(), route);
     }
@@ -370,6 +428,38 @@ mod tests {
             for entry in asker.leftovers_after(None) {
                 let into = maps[owner(maps, &entry.prefix)].route(&entry.prefix).unwrap();
                 under_way.extend((into.prefix != entry.prefix).then(|| (asker.me, entry.clone(), into.clone())));
+            }
+        });
+    }
+
+    /// Has a shard give all its roots away and retire. A new one takes its place in the list.
+    fn retire(maps: &mut [Map], place: usize, epoch: &mut u64, random: &mut Random, under_way: &mut Vec<Word>) {
+        let (shard, log) = (maps[place].me, &mut Log::default());
+        while let Some(root) = Vec::from_iter(maps[place].routes().filter(|it| it.shard == shard).cloned()).pop() {
+            let to = (place + 1 + random.below(SHARDS - 1) as usize) % maps.len();
+            let subtree = maps[place].subtree(&root.prefix);
+            *epoch += 1;
+            maps[place].give(Route { shard: ShardId(to as u64), epoch: *epoch, ..root }, log);
+            take_and_tell(&mut maps[to], place, &subtree, *epoch, under_way);
+        }
+        let closed = std::mem::replace(&mut maps[place], Map::of(shard, &[]));
+        closed.routes().for_each(|route| maps[0].inherit(route, log));
+        under_way.retain(|(receiver, route, into)| ![*receiver, route.shard, into.shard].contains(&shard));
+        for map in maps {
+            map.learn_of_retired(RetiredShards::new([shard].into()));
+            assert!(!map.pass_by_retired(ShardId(0), log) && map.routes().all(|route| route.shard != shard));
+            map.learn_of_retired(RetiredShards::default());
+            map.sources.values_mut().for_each(|sources| _ = sources.remove(&shard));
+        }
+    }
+
+    #[test]
+    fn redirects_lead_to_the_owner_whichever_shards_retire() {
+        assert_redirects_survive(|maps, paths, step, random, under_way| {
+            let mut epoch = step * 100;
+            move_and_tell(maps, paths, epoch, random, under_way);
+            if random.below(6) == 0 {
+                retire(maps, 1 + random.below(SHARDS - 1) as usize, &mut epoch, random, under_way);
             }
         });
     }

@@ -71,6 +71,11 @@ impl Coordinator {
         self.decisions.is_empty()
     }
 
+    /// Each decision's attempt, with each participant that has yet to confirm it.
+    pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (AttemptId, ShardId)> {
+        self.decisions.iter().flat_map(|(&attempt, it)| it.unconfirmed.keys().map(move |&shard| (attempt, shard)))
+    }
+
     /// Whether a target may not know yet that a move brings it dead letters, since the decision has the last seal.
     pub(crate) fn is_handing_over_dead_letters(&self) -> bool {
         let mut seals = self.decisions.values().filter_map(|decision| decision.remainder.as_ref()?.seal.as_ref());

@@ -31,8 +31,13 @@ pub(crate) const IDLE_PATIENCE: Duration = Duration::from_secs(2);
 /// Tells `shards` that an attempt is dead. That needs no commit: only its own leader could have decided it.
 pub(crate) fn abort_at(core: &mut Core, attempt: AttemptId, shards: impl IntoIterator<Item = ShardId>) {
     for shard in shards {
-        let resolution =
-            Resolution { attempt, stamp: None, decided_ms: None, apply: Vec::new(), remainder: None, revision: 0 };
-        core.outbox.to_shard(shard, BetweenShards::Resolve(Box::new(resolution)));
+        core.outbox.to_shard(shard, abortion(attempt));
     }
+}
+
+/// The message that says so.
+pub(crate) fn abortion(attempt: AttemptId) -> BetweenShards {
+    let resolution =
+        Resolution { attempt, stamp: None, decided_ms: None, apply: Vec::new(), remainder: None, revision: 0 };
+    BetweenShards::Resolve(Box::new(resolution))
 }

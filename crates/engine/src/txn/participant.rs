@@ -115,6 +115,10 @@ impl Participant {
         self.attempts.is_empty()
     }
 
+    pub(crate) fn attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.attempts.keys().copied()
+    }
+
     pub(crate) fn has_intents_of(&self, attempt: AttemptId) -> bool {
         self.attempts.contains_key(&attempt)
     }

@@ -260,6 +260,10 @@ impl SnapshotReads {
         self.reads.contains_key(&attempt)
     }
 
+    pub(crate) fn attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.reads.keys().copied()
+    }
+
     pub(crate) fn status(&self, attempt: AttemptId) -> SnapshotStatus {
         match self.reads.get(&attempt).map(|read| read.phase) {
             Some(Phase::Cut { .. }) => SnapshotStatus::Readable,

@@ -57,6 +57,8 @@ pub enum Message {
     Save { task_id: TaskId, records: Vec<Record> },
     /// That answer.
     Saved(TaskId),
+    /// Asks the root shard's leader to tell the cluster again of those of these shards that have retired.
+    AskIfRetired(Vec<ShardId>),
 }
 
 impl Message {

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use loom_cluster::Directory;
-use loom_engine::{Route, Routes};
+use loom_engine::{RetiredShards, Route, Routes};
 use loom_protocol::Path;
 use loom_units::{HEARTBEAT, HashMap, Moment, NodeId, Ration, ShardId, Silence, Term, Try};
 
@@ -316,6 +316,16 @@ impl Router {
                 (contact.term, contact.leader) = (record.term, Some(record.leader));
                 self.changed.push((shard, Change::Leader));
             }
+        }
+    }
+
+    /// Whatever was sent to these shards is to be sent again, by way of the root shard.
+    pub fn forget_retired(&mut self, retired: &RetiredShards) {
+        self.routes.borrow_mut().pass_by_retired(retired);
+        self.looks.0.retain(|Reverse((_, shard))| !retired.contains(shard));
+        for &shard in retired.iter().filter(|&shard| self.shards.remove(shard).is_some()) {
+            self.rounds.withdraw(shard);
+            self.changed.push((shard, Change::Leader));
         }
     }
 

@@ -64,6 +64,6 @@ impl Lane {
             let record = directory.shard(shard).filter(|it| it.is_founded() || Some(shard) == directory.root_shard());
             record.is_some_and(|it| it.members.contains(&self.host.node)) && !self.tombstones.contains_key(&shard)
         };
-        !self.control.membership.is_draining() || is_counted_on()
+        !directory.is_retired(shard) && (!self.control.membership.is_draining() || is_counted_on())
     }
 }

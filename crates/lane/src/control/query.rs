@@ -92,6 +92,7 @@ impl ClusterQuery {
         directory: &Directory,
         effects: &mut Vec<Effect>,
     ) -> bool {
+        self.shards.retain(|&shard| !directory.is_retired(shard));
         if !matches!(self.question, Question::DeadLetters { .. } | Question::ParkedTasks { .. }) {
             return false;
         }

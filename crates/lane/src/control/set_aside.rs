@@ -43,7 +43,9 @@ impl Lane {
     /// A record from before this process started does not count for this node.
     fn is_rebuilt(&self, now: Moment, shard: ShardId) -> bool {
         let (directory, me) = (self.control.directory(), self.host.node);
-        let Some(record) = directory.shard(shard).filter(|record| record.members.len() > 1) else { return false };
+        let Some(record) = directory.shard(shard).filter(|record| record.members.len() > 1) else {
+            return directory.is_retired(shard);
+        };
         let healthy: Vec<_> = directory.healthy_replicas(record).collect();
         // The leader's record may be older than damage that this process has found.
         let is_voter = self

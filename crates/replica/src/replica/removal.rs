@@ -21,6 +21,14 @@ impl Replica {
         (self.lifecycle == Lifecycle::Destroyed && self.needs_tombstone()).then(|| Tombstone(self.state()))
     }
 
+    /// The shard has retired. The replica erases itself, and leaves no tombstone: to a replica that has not heard, it is a wiped disk.
+    pub fn retire(&mut self, now: Moment) {
+        if self.lifecycle == Lifecycle::Running {
+            self.least_candidate = Position::default();
+            self.destroy_at(now);
+        }
+    }
+
     /// Only for a fork whose shard elects nobody. Its disks were copied at different moments, and this one's tombstone may be
     /// all that is left of a later group. An empty replica then votes as a wiped one.
     pub fn revoke_removal(&mut self) {

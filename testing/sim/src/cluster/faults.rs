@@ -165,6 +165,14 @@ impl Cluster {
         self.tell_lanes(node, || Input::CpuUse(share));
     }
 
+    /// Has the shard retire, unless it has no leader, or is the root.
+    pub fn retire(&mut self, shard: loom_units::ShardId) {
+        trace!("{shard:?} is to retire");
+        for process in self.machines.iter_mut().flat_map(|machine| &mut machine.process) {
+            process.lanes.iter_mut().for_each(|core| core.lane.retire_shard(shard));
+        }
+    }
+
     /// Drops all that `from` sends to `to`, or stops doing so.
     pub fn set_cut(&mut self, from: usize, to: usize, is_cut: bool) {
         self.network.routes[from][to].is_cut = is_cut && from != to;

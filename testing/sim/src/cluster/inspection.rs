@@ -123,11 +123,27 @@ impl Cluster {
         voters
     }
 
+    /// Whether some running lane has heard that the shard has retired.
+    pub fn is_retired(&self, shard: ShardId) -> bool {
+        let mut lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);
+        lanes.any(|core| core.lane.knows_retired(shard))
+    }
+
+    /// How many of the shards that have had a leader have retired.
+    pub(crate) fn retired_shards(&self) -> usize {
+        self.leaderships.keys().filter(|&&shard| self.is_retired(shard)).count()
+    }
+
+    /// The running nodes that have a replica of the shard, in any state.
+    pub fn holders(&self, shard: ShardId) -> Vec<usize> {
+        self.groups().get(&shard).into_iter().flatten().map(|(node, ..)| *node).collect()
+    }
+
     /// Whether the node has stopped counting as lost: every shard is served, and has a sound replica there or needs none.
     pub fn has_caught_up(&self, node: usize) -> bool {
         let machine = &self.machines[node];
         let groups = self.groups();
-        self.leaderships.keys().all(|shard| {
+        self.leaderships.keys().filter(|&&shard| !self.is_retired(shard)).all(|shard| {
             let Some((group, (.., led))) = groups.get(shard).and_then(|group| Some((group, leader(group)?))) else {
                 return false;
             };

@@ -60,8 +60,9 @@ impl Cluster {
             Ok::<_, Damaged>(())
         });
         written.expect("the best replicas have been checked");
-        let shards = intact.iter().map(|(&shard, &is_intact)| (shard, (is_intact, rescue.subtrees(shard)))).collect();
-        let doubts = best.values().flat_map(|best| best.doubts.clone()).collect();
+        let needed = intact.iter().filter(|&(&shard, _)| !rescue.does_without(shard));
+        let shards = needed.clone().map(|(&shard, &is_intact)| (shard, (is_intact, rescue.subtrees(shard)))).collect();
+        let doubts = needed.flat_map(|(shard, _)| best[shard].doubts.clone()).collect();
         Rescued { stamp: rescue.stamp, chunks, left_out, shards, doubts, findings: rescue.findings }
     }
 }

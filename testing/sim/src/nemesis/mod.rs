@@ -55,6 +55,11 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             if self.every(self.plan.move_interval) {
                 self.move_something();
             }
+            if self.plan.retirement_interval.is_some_and(|interval| self.every(interval))
+                && let Some(shard) = self.busy_shard()
+            {
+                self.simulation.cluster.retire(shard);
+            }
             if self.every(ms(2000)) {
                 self.look_around();
             }

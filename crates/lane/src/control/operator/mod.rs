@@ -616,8 +616,9 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
         return Err(ApiError::new(409, "node_draining", format!("{name} is draining. Restart it to use it again")));
     }
     let id = node.id();
-    let there =
-        directory.shards().filter(|shard| shard.preferred_leader == id && shard.leader == id && shard.is_founded());
+    let there = directory.shards().filter(|shard| {
+        shard.preferred_leader == id && shard.leader == id && shard.is_founded() && !shard.is_retiring()
+    });
     Ok(there.min_by(|a, b| a.load.lane.total_cmp(&b.load.lane)).map(|shard| shard.id))
 }
 

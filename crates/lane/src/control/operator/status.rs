@@ -167,6 +167,7 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
         },
         "leader": name_of(directory, record.leader),
         "preferred_leader": name_of(directory, record.preferred_leader),
+        "retiring": record.is_retiring(),
         "term": record.term,
         "full": summary.is_full(),
         "quorum": record.members.iter().filter(|&&node| directory.is_up(node)).count() * 2 > record.members.len(),
