@@ -82,6 +82,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 80% full."
+      - alert: LoomDiskBudgetFilling
+        expr: loom_disk_budget_left_bytes / loom_disk_budget_bytes < 0.2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has used over 80% of the room that it may take on its disk."
       - alert: LoomDiskSlow
         expr: rate(loom_log_flush_seconds_total[2m]) / rate(loom_log_flushes_total[2m]) > 0.01
         for: 5m

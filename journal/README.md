@@ -86,6 +86,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Foreseeing a rise by counting events](decisions/foreseeing-a-rise.md): early samples, and shedding where all lanes are warm.
 - [A respite for a starved lane](decisions/a-respite-for-a-starved-lane.md): its heir leads while the host withholds its core.
 - [Balancing by the work that calls need](decisions/balancing-by-work.md): one measure, a capacity that is learnt, and folds that are all or nothing.
+- [Retiring shards](decisions/retiring-shards.md): the root shard inherits the map, and logs the end.
+- [Machines come and go](decisions/machines-come-and-go.md): placement by cores and bytes, and announced absences.
 - [Even replicas in zones](decisions/even-zones.md): bounded loads on the ring, and zones that are too small to count.
 - [A node that is cut off](decisions/cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](decisions/node-threads-and-sockets.md): one loop for each lane, and a front for everything slow. *Replaced in part.*

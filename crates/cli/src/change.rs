@@ -97,6 +97,51 @@ pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> R
     })
 }
 
+#[derive(Args)]
+pub(crate) struct AwayArgs {
+    /// Its name
+    node: String,
+    /// The longest that it will be down, up to an hour. 0s takes an announcement back
+    #[arg(long = "for", value_name = "TIME", default_value = "5m", value_parser = loom_durations::parse)]
+    time: Duration,
+}
+
+pub(crate) async fn away(AwayArgs { node, time }: AwayArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let seconds = time.as_secs_f64().ceil() as u64;
+    let answer = cluster.operator()?.post("away", &json!({"node": node, "seconds": seconds})).await?;
+    screen.show(&answer, |_| match seconds {
+        0 => format!("{node} is not expected to be away."),
+        _ => format!(
+            "Stop {node} within {seconds} s. Its replicas then wait as long for it, unless another node fails too."
+        ),
+    })
+}
+
+/// Each request plans by the latest figures, so it is repeated for as long as that leaves less to do.
+pub(crate) async fn spread(cluster: &Connection, screen: Screen) -> Result<()> {
+    const ROUNDS_WITHOUT_HEADWAY: u32 = 4;
+    let (operator, spinner) = (cluster.operator()?, screen.spinner("Spreading".into()));
+    let (mut least, mut fruitless) = (u64::MAX, 0);
+    let left = loop {
+        let answer: Value = operator.post("spread", &json!({})).await?;
+        let left = answer["contexts"].as_u64().unwrap_or(0);
+        (least, fruitless) = if left < least { (left, 0) } else { (least, fruitless + 1) };
+        if left == 0 || fruitless == ROUNDS_WITHOUT_HEADWAY {
+            break left;
+        }
+        spinner.set_message(format!("Spreading: about {left} contexts are to move"));
+        sleep(Duration::from_millis(answer["after_ms"].as_u64().unwrap_or(0))).await;
+    };
+    drop(spinner);
+    screen.show(&json!({"contexts": left}), |_| match left {
+        0 => "The contexts are spread evenly. For 12 hours only load or a rule moves them.".into(),
+        _ => format!(
+            "About {left} contexts have not moved. They are pinned, kept with their owners or too small to move one by one, or \
+             their moves take long. `loom moves` shows what is still going on."
+        ),
+    })
+}
+
 pub(crate) async fn forget(node: &str, cluster: &Connection, screen: Screen) -> Result<()> {
     let answer = cluster.operator()?.post("forget", &json!({"node": node})).await?;
     screen.show(&answer, |_| format!("{node} is forgotten. If it starts again, it joins like a new node."))

@@ -129,6 +129,10 @@ enum Command {
         /// Its name
         node: String,
     },
+    /// Announce that a node is about to restart, so that its replicas are not copied away meanwhile
+    Away(change::AwayArgs),
+    /// Spread the contexts evenly over all nodes, as before a launch
+    Spread,
     /// Declare that a node which is down will not come back with its disk
     Lost(change::LostArgs),
     /// Drop a node that is gone from `status`, without waiting an hour
@@ -205,6 +209,8 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Init(args) => change::init(args, cluster, screen).await,
         Command::Move { context, node } => change::move_context(&context, &node, cluster, screen).await,
         Command::Drain { node } => change::drain(&node, cluster, screen).await,
+        Command::Away(args) => change::away(args, cluster, screen).await,
+        Command::Spread => change::spread(cluster, screen).await,
         Command::Forget { node } => change::forget(&node, cluster, screen).await,
         Command::Lost(args) => change::lost(args, cluster, screen).await,
         Command::Rules(args) => change::rules(args, cluster, screen).await,

@@ -3,7 +3,7 @@
 use loom_units::{Random, ShardId};
 
 use crate::balancer::SETTINGS;
-use crate::{Condition, Directory, Holdings, Load, Move, Offer, Place, ShardRecord, Weight, Why};
+use crate::{Condition, Directory, Fill, Holdings, Load, Move, Offer, Place, ShardRecord, Weight, Why};
 
 /// So many subtrees leave in one round.
 const MOVES_AT_ONCE: usize = 16;
@@ -16,12 +16,15 @@ pub fn moves_to_empty(source: ShardId, holdings: &dyn Holdings, directory: &Dire
     let Some(own) = directory.shard(source).filter(|_| !roots.is_empty()) else { return Vec::new() };
     let share = 1.0 / roots.len() as f32;
     let weight = Weight { work: own.load.work * share, events_per_s: own.load.events_per_s * share };
-    let open = directory.shards().filter(|shard| shard.id != source && directory.takes_contexts(shard));
+    // Nobody has weighed the subtrees, so a destination must have room for the round's share of the shard.
+    let bytes = own.load.stored_bytes / roots.len() as u64 * roots.len().min(MOVES_AT_ONCE) as u64;
+    let has_room = |shard| directory.room_for_move(source, shard, Fill::Drain) >= bytes;
+    let open = directory.shards().filter(|it| it.id != source && directory.takes_contexts(it) && has_room(it));
     let mut open: Vec<(&ShardRecord, Load)> = open.map(|shard| (shard, shard.load)).collect();
     let (asks_owners, first) = (random.below(ROUNDS_PER_DETOUR) > 0, random.below(roots.len() as u64));
     roots.rotate_left(first as usize);
     let plan = |(context, owner): (loom_protocol::Path, Option<ShardId>)| {
-        let place = directory.place_of(context.as_str(), holdings);
+        let place = directory.place_of(context.as_str(), |kind| holdings.declared_place(kind));
         let (to, load) = open.iter_mut().min_by_key(|(shard, load)| {
             let lane = load.lane_with(weight.work);
             let is_crowded = lane > SETTINGS.level && place != Place::WithOwner;

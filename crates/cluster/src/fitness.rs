@@ -59,6 +59,8 @@ pub struct LaneFitness {
     pub unfit: Option<Unfitness>,
     /// See [`Fitness::lacks_id`].
     pub lacks_id: bool,
+    /// Its part of the disk's budget.
+    pub disk_bytes: Option<u64>,
     /// Its replicas, if it knows that the node drains.
     pub replicas_left: Option<Vec<ShardId>>,
 }

@@ -6,7 +6,7 @@ use loom_units::{Moment, NodeId, Silence};
 
 use crate::balancer::SETTINGS;
 use crate::spread::Spread;
-use crate::{Directory, Health, NodeRecord, ShardRecord, Unfitness};
+use crate::{Directory, Fill, Health, NodeRecord, ShardRecord, Unfitness};
 
 /// The state of the cluster, as one node sees it.
 #[derive(Debug)]
@@ -100,7 +100,7 @@ pub struct Capacity {
 /// Whether to add machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advice {
-    /// Cores are short, or there are too few machines for every replica.
+    /// Cores or disks are short, or there are too few machines for every replica.
     NeedsMore,
     /// Neither.
     Enough,
@@ -262,9 +262,10 @@ impl Capacity {
         }
         let for_load = (full_lanes / SETTINGS.level).ceil() as usize;
         let cores_wanted = for_load.max(replicas * if cores == 0 { 1 } else { smallest });
-        let advice = if cores_wanted > cores || machines.len() < replicas {
+        let disks = Disks::of(directory);
+        let advice = if cores_wanted > cores || machines.len() < replicas || disks.are_crowded() {
             Advice::NeedsMore
-        } else if cores - cores_wanted >= smallest.max(cores / 4) {
+        } else if cores - cores_wanted >= smallest.max(cores / 4) && disks.could_spare_one() {
             Advice::CouldShrink
         } else {
             Advice::Enough
@@ -272,6 +273,42 @@ impl Capacity {
         let spare_machines =
             spare_machines(machines.into_values().collect(), nodes.values().map(|node| node.work).sum());
         Self { cores, cores_used, cores_wanted, spare_machines, advice }
+    }
+}
+
+/// The disks of the nodes that take work.
+struct Disks {
+    /// None if some size is unknown.
+    budgets: Option<Vec<u64>>,
+    /// What they must hold once every shard has all its replicas there, and the most of one shard.
+    needed: u64,
+    largest_shard: u64,
+}
+
+impl Disks {
+    fn of(directory: &Directory) -> Self {
+        let budgets = directory.nodes().filter(|(_, node)| node.takes_work()).map(|(_, node)| node.disk_bytes);
+        let shards = directory.shards().map(|shard| shard.load.stored_bytes);
+        let replicas = directory.config().map_or(0, |config| config.replicas() as u64);
+        let needed = shards.clone().sum::<u64>().saturating_mul(replicas);
+        Self { budgets: budgets.collect(), needed, largest_shard: shards.max().unwrap_or(0) }
+    }
+
+    fn total(budgets: &[u64]) -> u64 {
+        budgets.iter().copied().fold(0, u64::saturating_add)
+    }
+
+    fn are_crowded(&self) -> bool {
+        self.budgets.as_ref().is_some_and(|budgets| self.needed > Fill::Crowded.of(Self::total(budgets)))
+    }
+
+    /// Whether any one could go. The others must then have the planned room, and each of them room for any shard beside that.
+    fn could_spare_one(&self) -> bool {
+        let Some(budgets) = &self.budgets else { return true };
+        let (Some(&smallest), Some(&largest)) = (budgets.iter().min(), budgets.iter().max()) else { return false };
+        let left = Self::total(budgets) - largest;
+        let on_smallest = (self.needed as f64 * smallest as f64 / left.max(1) as f64) as u64;
+        self.needed <= Fill::Planned.of(left) && on_smallest + self.largest_shard <= Fill::Drain.of(smallest)
     }
 }
 

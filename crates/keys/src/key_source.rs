@@ -12,23 +12,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use parking_lot::{Mutex, RwLock};
-use ureq::Agent;
 use ureq::http::Uri;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
+use crate::fetching::{FETCH_INTERVAL, Fetcher};
 use crate::key_set::{self, Flaw, Key};
-use crate::{folder, tls, token};
+use crate::{folder, token};
 
-/// How long a key that its issuer has withdrawn is still trusted, at most.
-const FETCH_INTERVAL: Duration = Duration::from_secs(300);
+/// How soon a set is fetched again that could not be used.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-/// Anybody can cause a fetch by presenting a token with an unknown key.
-const MIN_INTERVAL: Duration = Duration::from_secs(2);
-/// It allows for a slow name server.
-const FETCH_LIMIT: Duration = Duration::from_secs(30);
 /// A token that has been forgotten waits for one more fetch.
 const MAX_DOUBTED: usize = 1 << 16;
-const MAX_SET_BYTES: u64 = 1 << 20;
 
 /// Files are named from the key folder.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -172,8 +165,11 @@ impl KeySource {
         }
         let hash = state.doubted.hasher().hash_one(token);
         let first_seen = *state.doubted.entry(hash).or_insert_with(Instant::now);
-        self.fetch_soon();
-        state.fault.is_some() || state.fetched.is_none_or(|began| began <= first_seen)
+        let may_come = state.fault.is_some() || state.fetched.is_none_or(|began| began <= first_seen);
+        if may_come {
+            self.fetch_soon();
+        }
+        may_come
     }
 
     fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, Option<Flaw>)> {
@@ -217,36 +213,25 @@ impl KeySource {
         flaw.map_or(Ok(()), Err).with_context(|| source.to_owned())
     }
 
-    fn fetch(&self) -> anyhow::Result<String> {
+    /// Returns how long the next fetch may wait after its pause.
+    fn fetch(&self, fetcher: &mut Fetcher) -> Duration {
         let Location::Url { url, authority } = &self.location else { unreachable!("only a URL has a fetcher") };
-        let authorities = match authority {
-            Some(file) => tls::certificates(&self.folder, file)?,
-            None => rustls_native_certs::load_native_certs().certs,
-        };
-        let is_secure = url.starts_with("https");
-        ensure!(!is_secure || !authorities.is_empty(), "this machine trusts no authority, so {url} needs a `ca`");
-        let roots: Vec<_> = authorities.iter().map(|it| Certificate::from_der(it).to_owned()).collect();
-        let tls = TlsConfig::builder()
-            .root_certs(RootCerts::new_with_certs(&roots))
-            .unversioned_rustls_crypto_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-        let mut config = Agent::config_builder().tls_config(tls.build()).timeout_global(Some(FETCH_LIMIT));
-        config = if is_secure { config.https_only(true) } else { config.max_redirects(0).proxy(None) };
-        let response = Agent::from(config.build()).get(url).call();
-        let text = response.and_then(|mut it| it.body_mut().with_config().limit(MAX_SET_BYTES).read_to_string());
-        text.with_context(|| format!("can't fetch {url}"))
+        let began = Instant::now();
+        let answer = fetcher.fetch(url, &self.folder, authority.as_deref());
+        if answer.as_ref().is_ok_and(|answer| !fetcher.believes(answer, &self.state.lock().in_force)) {
+            return Duration::ZERO;
+        }
+        self.take(answer.map(|answer| answer.text));
+        let mut state = self.state.lock();
+        state.fetched = Some(began);
+        if state.fault.is_some() { RETRY_INTERVAL } else { FETCH_INTERVAL }
     }
 }
 
 fn keep_fetching(source: &Weak<KeySource>, woken: &Receiver<()>) {
-    while let Some(source) = source.upgrade() {
-        let began = Instant::now();
-        source.take(source.fetch());
-        let mut state = source.state.lock();
-        state.fetched = Some(began);
-        let interval = if state.fault.is_some() { RETRY_INTERVAL } else { FETCH_INTERVAL };
-        drop(state);
-        drop(source);
-        std::thread::sleep(MIN_INTERVAL);
+    let mut fetcher = Fetcher::default();
+    while let Some(interval) = source.upgrade().map(|source| source.fetch(&mut fetcher)) {
+        std::thread::sleep(fetcher.pause());
         if woken.recv_timeout(interval) == Err(RecvTimeoutError::Disconnected) {
             return;
         }

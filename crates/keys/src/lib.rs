@@ -13,6 +13,7 @@
 //! | `issuers.toml` | optional: further login services, each with its keys and its rules | nodes |
 
 mod checker;
+mod fetching;
 mod folder;
 mod issuers;
 mod key_set;

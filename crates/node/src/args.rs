@@ -92,6 +92,9 @@ pub struct NodeArgs {
     /// On SIGTERM, first drains this node, for at most so many seconds [default: 0]
     #[arg(long, env = "LOOM_DRAIN_ON_STOP", value_name = "SECONDS")]
     pub drain_on_stop: Option<u32>,
+    /// On SIGTERM, announces that this node will be back within so many seconds, so that nothing is copied away meanwhile [default: 0]
+    #[arg(long, env = "LOOM_AWAY_ON_STOP", value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(..=3600))]
+    pub away_on_stop: Option<u32>,
     /// The folder of this node's keys, as the `keys` command makes it. Required unless insecure.
     #[arg(long, env = "LOOM_KEYS", value_name = "DIR")]
     pub keys: Option<PathBuf>,

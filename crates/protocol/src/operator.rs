@@ -65,6 +65,15 @@ pub struct NodeStatus {
     /// The share of the memory allowed for that state which is taken, 0 to 1.
     #[serde(default)]
     pub memory: f64,
+    /// What its replicas hold on disk, without garbage.
+    #[serde(default)]
+    pub stored_bytes: u64,
+    /// Its disk's budget, less what the log takes, if that is known.
+    #[serde(default)]
+    pub disk_bytes: Option<u64>,
+    /// If it is down and has announced that: for how many more seconds its replicas are left in place.
+    #[serde(default)]
+    pub away_s: Option<u64>,
     /// How many shards it leads.
     #[serde(default)]
     pub leads: u64,

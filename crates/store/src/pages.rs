@@ -190,6 +190,11 @@ impl Pages {
         Self(Rc::new(RefCell::new(layers)))
     }
 
+    /// What the images of its segments weigh, garbage included.
+    pub fn weight(&self) -> u64 {
+        self.0.borrow().segments.iter().map(|segment| segment.weight()).sum()
+    }
+
     /// Adds a committed batch of this term, which has been through the batch filter.
     pub fn apply(&self, batch: Vec<u8>) -> Result<(), Malformed> {
         self.0.borrow_mut().tail.add(batch, Source::Writer)

@@ -15,6 +15,7 @@ import struct
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import lab
 from lab import poll, require
@@ -39,9 +40,8 @@ class Cluster(lab.CommandedCluster):
         flags += [] if "--memory-mib" in flags else ["--memory-mib", str(256 * options.get("cores", 1) + 128)]
         flags += ["--retry-window", str(options["window"])] if "window" in options else []
         super().__init__("record_world", options["nodes"], options.get("tolerate", 2), flags, self.variables)
-        self.settings = {
-            node: {"cores": options.get("cores", 1)} for node in range(options["nodes"] + options.get("spare", 0))
-        }
+        most = max(options["nodes"] + options.get("spare", 0), options.get("high_tide", 0))
+        self.settings = {node: {"cores": options.get("cores", 1)} for node in range(most)}
         self.deployed, self.disks = set(), {} if "blackout" in options["faults"] else None
 
     def variables(self, _, node):
@@ -343,7 +343,37 @@ class Run:
             cluster.start(one)
         elif sort == "add" and (new := [node for node in cluster.settings if node not in nodes]):
             cluster.start(new[0])
+        elif sort == "tide":
+            entry["nodes"] = [node for node in cluster.settings if node not in nodes]
+            self.rise_and_fall(entry["nodes"])
         entry["ended"] = now()
+
+    def rise_and_fall(self, new):
+        """Adds these nodes, spreads the world over them, and drains and destroys them all at once, as an autoscaler
+        would. The cluster must then come back to the shards that it had."""
+        cluster = self.cluster
+
+        def shards():
+            return {shard["id"] for shard in cluster.status(0).get("shards", []) if shard["state"] == "serving"}
+
+        def drain(node):
+            return poll(lambda: cluster.http(node % 5, "/v1/drain", {"node": f"n{node}"}, timeout=60)[0] == 200, 180)
+
+        require(poll(cluster.is_whole, 60), "the cluster was not whole at low tide")
+        before = shards()
+        for node in new:
+            cluster.start(node)
+        require(poll(lambda: len(shards()) >= len(before) + len(new), 120), "the cluster did not grow")
+        cluster.command("spread", limit=60)
+        time.sleep(10)
+        with ThreadPoolExecutor(len(new)) as pool:
+            require(all(pool.map(drain, new)), "a drain failed")
+        self.watch_nodes()
+        for node in new:
+            cluster.stop(node, signal.SIGKILL)
+            shutil.rmtree(cluster.data(node))
+        if not poll(lambda: {shard["id"] for shard in cluster.status(0).get("shards", [])} == before, 180):
+            self.note("not_whole", status=cluster.status(0))
 
     def watch_nodes(self):
         for node in list(self.cluster.processes):
@@ -472,8 +502,9 @@ class Run:
                 threads = [threading.Thread(target=job, daemon=True) for job in jobs * (not self.control)]
                 for each in workers + threads:
                     each.start()
-                until = now() + options["seconds"]
-                while now() < until:
+                until, rounds = now() + options["seconds"], 0
+                while now() < until or rounds < options.get("rounds", 0):
+                    rounds += 1
                     time.sleep(self.random.uniform(0.3, options.get("calm", 2.5)))
                     self.watch_nodes()
                     if options["faults"] and not self.control:

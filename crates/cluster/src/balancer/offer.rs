@@ -107,6 +107,10 @@ pub enum Why {
     Deleted,
     /// Its shard is retiring.
     Retired,
+    /// A disk of its shard is crowded.
+    Disk,
+    /// An operator is spreading the world, as before a launch.
+    Launch,
 }
 
 impl Why {
@@ -122,6 +126,8 @@ impl Why {
             Self::WithOwner => "with_owner",
             Self::Deleted => "deleted",
             Self::Retired => "retired",
+            Self::Disk => "disk",
+            Self::Launch => "launch",
         }
     }
 }

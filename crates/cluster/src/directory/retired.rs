@@ -49,6 +49,7 @@ impl Directory {
         }
         if let Some(entry) = self.shards.remove(&shard) {
             self.changes.remove(&entry.changed);
+            Self::count_bytes(&mut self.stored, Some(&entry.record), None);
         }
         if let Some((_, changed)) = self.histories.remove(&shard) {
             self.changes.remove(&changed);

@@ -147,6 +147,8 @@ struct Speaker {
     own_shards: OwnShards,
     saver: Saver,
     was_restored: bool,
+    /// When the node takes back an absence that it has announced, since it is still there.
+    absence_lapses: Option<Moment>,
 }
 
 impl Membership {
@@ -175,6 +177,7 @@ impl Membership {
                 own_shards,
                 saver,
                 was_restored: saved.is_some(),
+                absence_lapses: None,
             })
         });
         Self { state, lanes, speaker: speaker.flatten(), next_forgetting: now, next_report: now }
@@ -267,6 +270,15 @@ impl Membership {
     pub fn start_draining(&mut self, now: Moment) {
         if self.speaker.is_some() && !self.state.own.draining {
             self.state.own.draining = true;
+            self.state.publish_own(now);
+        }
+    }
+
+    /// Tells the cluster that this node may go down within so many seconds, and will then be back within as many.
+    pub fn announce_absence(&mut self, now: Moment, seconds: u32) {
+        if let Some(speaker) = &mut self.speaker {
+            speaker.absence_lapses = (seconds > 0).then(|| now + Duration::from_secs(seconds.into()));
+            self.state.own.absence_s = seconds;
             self.state.publish_own(now);
         }
     }
@@ -437,6 +449,9 @@ impl Membership {
     pub fn turn(&mut self, now: Moment) -> Moment {
         if now >= self.next_forgetting && self.is_settled() && !self.is_isolated(now) {
             self.forget_the_long_gone(now);
+        }
+        if self.speaker.as_ref().and_then(|speaker| speaker.absence_lapses).is_some_and(|then| now >= then) {
+            self.announce_absence(now, 0);
         }
         let state = &mut self.state;
         let mut deadline = Moment::NEVER;

@@ -81,13 +81,14 @@ impl SelfCheck {
             unreached: dials.unreached().collect(),
             replicas_left: replicas_left.filter(|_| have_all_reported).map(|lanes| lanes.concat()),
         };
-        if fitness != state.own.fitness {
+        let disk_bytes = state.lane_fitness.disk_bytes.map(|bytes| bytes.saturating_mul(state.own.lanes as u64));
+        if fitness != state.own.fitness || disk_bytes != state.own.disk_bytes {
             match fitness.unfit {
                 unfit if unfit == state.own.fitness.unfit || is_starting && unfit.is_none() => {}
                 None => tracing::info!("this node is fit for replicas"),
                 Some(why) => tracing::warn!(?why, "this node is unfit for replicas: see `loom status`"),
             }
-            state.own.fitness = fitness;
+            (state.own.fitness, state.own.disk_bytes) = (fitness, disk_bytes);
             state.publish_own(now);
         }
         if state.settled && self.next_ask > now { self.next_ask } else { now + REPORT_INTERVAL }

@@ -62,6 +62,14 @@ impl PeerHistories {
                 peer_history.last_reachable = now;
             }
         }
+        // The grace of a node that has announced its absence begins only when that ends, or another replica fails too.
+        let mut missing =
+            self.replicas.iter_mut().filter(|(node, it)| !it.healthy && view.members.voters.contains(node));
+        if let (Some((&node, absent)), None) = (missing.next(), missing.next())
+            && directory.absent_until(node).is_some_and(|until| now < until)
+        {
+            (absent.since, absent.last_reachable) = (now, now);
+        }
         let is_same_generation = |id, generation| directory.node(id).is_some_and(|node| node.generation == generation);
         self.shunned.retain(|&id, &mut (until, generation)| now < until && is_same_generation(id, generation));
     }
@@ -91,6 +99,7 @@ impl PeerHistories {
             Some(peer_history) => {
                 now - peer_history.last_reachable > grace || now - peer_history.since > grace * GRACES_WHILE_REACHABLE
             }
+            None if directory.absent_until(node).is_some_and(|until| now < until) => false,
             None => health == Health::Down && directory.steady_since(node).is_none_or(|since| now - since > grace),
         }
     }

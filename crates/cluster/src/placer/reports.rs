@@ -10,6 +10,8 @@ use crate::{Directory, Load};
 
 /// So many reports may be made at once. The allowance grows back by one in each regular interval.
 const PROMPT_REPORTS: u32 = 16;
+/// A smaller change of what a shard stores is no news.
+const STORED_BYTES_STEP: u64 = 16 << 10;
 
 /// Paces one leader's reports of its shard's load.
 #[derive(Debug)]
@@ -49,6 +51,7 @@ fn change_of_load(old: &Load, new: &Load) -> f32 {
 fn is_news(old: &Load, new: &Load) -> bool {
     (old.contexts, old.apart, old.dead_letters, old.parked_tasks, old.event_cost)
         != (new.contexts, new.apart, new.dead_letters, new.parked_tasks, new.event_cost)
+        || old.stored_bytes.abs_diff(new.stored_bytes) > (old.stored_bytes / 32).max(STORED_BYTES_STEP)
         || change_of_load(old, new).max((old.cpu - new.cpu).abs()) > 0.03
         || (old.memory - new.memory).abs() > 0.02
         || (old.events_per_s - new.events_per_s).abs() > old.events_per_s * 0.03

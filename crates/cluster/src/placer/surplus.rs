@@ -31,7 +31,8 @@ impl ReplicaPlacer {
         let is_root = Some(record.id) == directory.root_shard();
         let is_extra = is_extra(record, directory);
         self.extra_since = is_extra.then(|| self.extra_since.unwrap_or(now));
-        let is_surplus = is_abandoned_by_home(now, record, directory)
+        self.orphaned_since = record.flags.orphaned.then(|| self.orphaned_since.unwrap_or(now));
+        let is_surplus = self.orphaned_since.is_some_and(|since| has_waited_enough(now, since, record, directory))
             || self.extra_since.is_some_and(|since| now - since >= EXTRA_STAYS);
         let is_in_doubt = self.may_be_torn || self.is_torn || directory.is_unproven_fork();
         if is_root {
@@ -47,14 +48,14 @@ impl ReplicaPlacer {
     }
 }
 
-fn is_abandoned_by_home(now: Moment, shard: &ShardRecord, directory: &Directory) -> bool {
-    let home = directory.node(shard.preferred_leader).zip(directory.steady_since(shard.preferred_leader));
-    shard.flags.orphaned
-        && home.is_none_or(|(home, gone_since)| {
-            let was_drained = home.fitness.replicas_left.as_ref().is_some_and(Vec::is_empty);
-            now - gone_since
-                >= if was_drained || home.health == Health::Lost { WAIT_FOR_SUCCESSOR } else { WAIT_FOR_RETURN }
-        })
+/// Whether an orphan is not to be adopted any more. The root shard waits long in any case, since it stays.
+fn has_waited_enough(now: Moment, orphaned_since: Moment, shard: &ShardRecord, directory: &Directory) -> bool {
+    let home = shard.preferred_leader;
+    let was_drained = |node: &NodeRecord| node.fitness.replicas_left.as_ref().is_some_and(Vec::is_empty);
+    let may_return = directory.node(home).is_some_and(|node| !was_drained(node) && node.health != Health::Lost);
+    let wait =
+        if may_return || Some(shard.id) == directory.root_shard() { WAIT_FOR_RETURN } else { WAIT_FOR_SUCCESSOR };
+    now >= directory.absent_until(home).or(directory.steady_since(home)).unwrap_or(orphaned_since) + wait
 }
 
 /// Whether its lane is home to a shard that comes before it: the root, or else one with a lower id.

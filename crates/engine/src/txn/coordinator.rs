@@ -73,7 +73,9 @@ impl Coordinator {
 
     /// Each decision's attempt, with each participant that has yet to confirm it.
     pub(crate) fn unconfirmed(&self) -> impl Iterator<Item = (AttemptId, ShardId)> {
-        self.decisions.iter().flat_map(|(&attempt, it)| it.unconfirmed.keys().map(move |&shard| (attempt, shard)))
+        self.decisions
+            .iter()
+            .flat_map(|(&attempt, it)| it.commitment.unconfirmed.keys().map(move |&shard| (attempt, shard)))
     }
 
     /// Whether a target may not know yet that a move brings it dead letters, since the decision has the last seal.

@@ -59,6 +59,10 @@ pub enum Message {
     Saved(TaskId),
     /// Asks the root shard's leader to tell the cluster again of those of these shards that have retired.
     AskIfRetired(Vec<ShardId>),
+    /// Asks the process of this generation to announce an absence of so many seconds.
+    Away { generation: GenerationId, seconds: u32 },
+    /// Asks a shard's leader to give contexts away.
+    Spread(ShardId, loom_cluster::Gifts),
 }
 
 impl Message {

@@ -11,6 +11,8 @@ use loom_units::{HashMap, Moment, NodeId, Now};
 use super::{JITTER, Offset, READINGS_LAST, offset};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// The same once enough peers have answered. Their bounds are then replaced just in time.
+const RENEW_EVERY: Duration = Duration::from_secs(4);
 /// With its own that makes five clocks, of which two may be wrong.
 const PEERS_ASKED: usize = 4;
 
@@ -40,8 +42,8 @@ impl RoundTrips {
         if now < self.ask_at {
             return None;
         }
-        self.ask_at = now + ASK_EVERY;
         let mut heard = Vec::from_iter(heard);
+        self.ask_at = now + if self.bounds.len() < heard.len().min(PEERS_ASKED) { ASK_EVERY } else { RENEW_EVERY };
         heard.sort_unstable();
         let peers = heard.iter().rev().take(PEERS_ASKED).map(|&(_, node)| node).collect();
         Some((ClockQuestion { epoch: self.epoch, asked_ns: now.0 }, peers))

@@ -9,6 +9,8 @@ use crate::Lane;
 
 /// A disk that has not saved the directory in this time is taken to fail. A node without replicas writes nothing else.
 const SAVE_LIMIT: Duration = Duration::from_secs(5);
+/// What the log usually takes for each lane, unless the disk is small.
+const LOG_BYTES: u64 = 768 << 20;
 
 /// What the disk has shown, apart from the replicas' writes.
 #[derive(Default)]
@@ -16,9 +18,18 @@ pub(super) struct DiskWatch {
     has_saved: bool,
     saving_since: Option<Moment>,
     has_lost_files: bool,
+    /// The lane's part of the budget that the log leaves, as it was last told.
+    budget: Option<u64>,
 }
 
 impl DiskWatch {
+    /// Other programs on the same disk change the budget all the time, so only a clear change is told.
+    fn follow_budget(&mut self, bytes: Option<u64>) -> Option<u64> {
+        let for_pages = bytes.map(|bytes| bytes - LOG_BYTES.min(bytes / 16 * 3));
+        self.budget = for_pages.map(|new| self.budget.filter(|old| old.abs_diff(new) <= old / 16).unwrap_or(new));
+        self.budget
+    }
+
     pub(super) fn note_save(&mut self) {
         (self.has_saved, self.saving_since) = (true, None);
     }
@@ -51,6 +62,7 @@ impl Lane {
         let fitness = LaneFitness {
             unfit: faults.into_iter().flatten().min(),
             lacks_id: self.gateway.lacks_id,
+            disk_bytes: control.disk_watch.follow_budget(self.host.budget.disk_bytes()),
             replicas_left: control.membership.is_draining().then(|| self.hosted.keys().copied().collect()),
         };
         control.membership.set_fitness(now, fitness);

@@ -382,7 +382,10 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(V
         while length <= limit + MAX_DISCARDED_BYTES
             && let Some(frame) = incoming.frame().await
         {
-            let data = frame.ok()?.into_data().unwrap_or_default();
+            let data = match frame {
+                Ok(frame) => frame.into_data().unwrap_or_default(),
+                Err(error) => return is_malformed(&error).then(|| (Err(malformed_body()), 0)),
+            };
             length += data.len();
             if let Some(meter) = &meter {
                 meter.note_body(data.len());
@@ -406,6 +409,17 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(V
         // A pause of this node or of the network does that to a good request.
         _ => Err(CallError::new(ErrorCode::Unavailable, "the request's body did not arrive whole")),
     }
+}
+
+/// Whether a body has broken the rules of its framing, and has not merely been cut short.
+fn is_malformed(error: &hyper::Error) -> bool {
+    use std::io::ErrorKind::{InvalidData, InvalidInput};
+    let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref::<std::io::Error>());
+    cause.is_some_and(|cause| matches!(cause.kind(), InvalidData | InvalidInput))
+}
+
+fn malformed_body() -> CallError {
+    CallError::new(ErrorCode::BadRequest, "the request's chunks are malformed")
 }
 
 fn respond(status: u16, content_type: &'static str, body: impl Into<Bytes>) -> Response {

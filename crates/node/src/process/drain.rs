@@ -1,4 +1,4 @@
-//! `--drain-on-stop`: a node that is asked to stop first drains itself, as an operator would have done.
+//! `--drain-on-stop` and `--away-on-stop`: a node that is asked to stop first drains itself, or announces its absence, as an operator would have done.
 
 use std::time::Duration;
 
@@ -11,9 +11,23 @@ use tokio::time::sleep;
 use crate::node::Node;
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
+/// The news leaves with the next gossip, which takes no answer.
+const TIME_FOR_GOSSIP: Duration = Duration::from_millis(200);
+
+pub(crate) async fn before_stop(node: &Node) {
+    if !node.config.drain_on_stop.is_zero() {
+        drain_for_a_while(node).await;
+    }
+    if let seconds @ 1.. = node.config.away_on_stop_s {
+        match ask(node, true, "away", json!({"node": node.config.settings.identity.name, "seconds": seconds})).await {
+            Ok(answer) if answer.status == 200 => sleep(TIME_FOR_GOSSIP).await,
+            answer => tracing::warn!(why = ?answer.map(|it| it.body), "stopping without having announced it"),
+        }
+    }
+}
 
 /// Returns when the node is drained, when it can't be, or when its time is up. The stop is safe in every case.
-pub(crate) async fn before_stop(node: &Node) {
+async fn drain_for_a_while(node: &Node) {
     tracing::info!("stopping: draining first");
     let outcome = tokio::select! {
         outcome = drain(node) => outcome.map_err(|why| why.to_string()),

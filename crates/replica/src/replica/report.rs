@@ -31,6 +31,26 @@ impl Replica {
         }
     }
 
+    /// The last entry that its page store covers.
+    pub fn checkpointed(&self) -> loom_units::LogIndex {
+        self.store.saved().covers.index
+    }
+
+    /// At a leader, about what a new replica would have to store: the segments without their garbage, and the entries since.
+    pub fn stored_bytes(&self) -> u64 {
+        let manifest = self.store.latest();
+        let bytes = manifest.bytes();
+        let weight = self.served_pages().map_or(0, |pages| pages.weight());
+        let garbage = manifest.garbage_weight().unwrap_or(0).min(weight) as f64 / weight.max(1) as f64;
+        (bytes as f64 * (1.0 - garbage)) as u64 + self.store.bytes_after(manifest.entry.index)
+    }
+
+    /// At a leader, about what so many stored bytes are before compression.
+    pub fn unpacked_bytes(&self, stored: u64) -> u64 {
+        let weight = self.served_pages().map_or(0, |pages| pages.weight());
+        stored.max((stored as f64 * weight as f64 / self.store.latest().bytes().max(1) as f64) as u64)
+    }
+
     fn is_change_unflushed(&self, now: Moment) -> bool {
         let Some(lead) = &self.lead else { return false };
         let flushed = |node| lead.peer(node).map_or(self.writer.flushed_members_version, |peer| peer.members_version);

@@ -281,6 +281,7 @@ PROFILES = {
         "faults": CRASHES + CUTS,
         "backups": 0,
     },
+    "tides": {"faults": ["tide"], "high_tide": 50, "spare": 3, "rounds": 3, "seconds": 1, "rate": 100, "rules": APART},
     "flood": {
         "rate": 20000,
         "workers": 3,

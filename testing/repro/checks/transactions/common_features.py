@@ -256,6 +256,7 @@ def field_http_clients_of_all_sorts(control):
             ),
             "a line break after the body": ([head + sized + body + b"\r\n", head + sized + body], [200] * 2, 2),
             "a mistyped health check": ([b"GET /healthz/ HTTP/1.1\r\nHost: loom\r\n\r\n"], [404], 0),
+            "a malformed chunk": ([head + chunked + b"zz\r\n"], [400], 0),
             "no last chunk": ([head + chunked + chunks], [], 0),
         }
         faults, total = [], 0

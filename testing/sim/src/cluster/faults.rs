@@ -115,6 +115,12 @@ impl Cluster {
         self.machines[node].disk.borrow_mut().is_full = is_full;
     }
 
+    /// Gives every disk this budget for good, also those of the nodes that join later.
+    pub fn set_disk_size(&mut self, bytes: u64) {
+        self.disk_size = Some(bytes);
+        (0..self.size()).for_each(|node| self.limit_disk(node, Some(bytes)));
+    }
+
     /// Gives the node a budget for its disk, or with `None` takes that away.
     pub fn limit_disk(&mut self, node: usize, bytes: Option<u64>) {
         trace!("n{node}'s disk has a budget of {bytes:?}, and holds {}", self.disk_bytes(node));

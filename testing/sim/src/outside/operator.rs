@@ -28,13 +28,14 @@ impl Operator {
         endpoint: &'static str,
         arguments: Value,
     ) -> OperatorRequestId {
-        let changes = matches!(
-            endpoint,
-            "init" | "move" | "drain" | "lost" | "forget" | "dead-letters/retry" | "dead-letters/discard"
-        ) || matches!(endpoint, "tasks/retry" | "tasks/discard" | "bans/restore" | "restoring")
-            || !arguments["place"].is_null()
-            || !arguments["subject"].is_null()
-            || !arguments["kinds"].is_null();
+        let changes =
+            matches!(
+                endpoint,
+                "init" | "move" | "drain" | "lost" | "forget" | "dead-letters/retry" | "dead-letters/discard"
+            ) || matches!(endpoint, "tasks/retry" | "tasks/discard" | "bans/restore" | "restoring" | "away" | "spread")
+                || !arguments["place"].is_null()
+                || !arguments["subject"].is_null()
+                || !arguments["kinds"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
         self.requests.insert(id, (endpoint, None));

@@ -97,7 +97,7 @@ fn the_root_shard_finds_a_new_home_and_that_lanes_own_shard_retires() -> Verdict
     let home = (0..7).find(|&node| root["leader"] == node_name(node)).unwrap();
     stage.insist("drain", json!({"node": node_name(home)}), |answer| answer.status == 200)?;
     stage.destroy(home);
-    stage.run_for(ms(60_000))?;
+    stage.run_for(ms(170_000))?;
     assert_eq!(shards(&mut stage)?.len(), 6);
     stage.finish()
 }

@@ -53,6 +53,10 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomDiskFailing", &[("loom_disk_failures_total", STILL, RISING)]),
     ("LoomDiskFilling", &[("loom_disk_size_bytes", "100x40", "100x40"), ("loom_disk_free_bytes", "21x40", "19x40")]),
     (
+        "LoomDiskBudgetFilling",
+        &[("loom_disk_budget_bytes", "100x40", "100x40"), ("loom_disk_budget_left_bytes", "21x40", "19x40")],
+    ),
+    (
         "LoomDiskSlow",
         &[("loom_log_flushes_total", RISING_FAST, RISING), ("loom_log_flush_seconds_total", "0+1x40", "0+1x40")],
     ),

@@ -23,6 +23,8 @@ use crate::control::{Effect, name_of};
 
 /// If no replica could be moved for this long, the drain has got as far as it will.
 const STUCK_AFTER: Duration = Duration::from_secs(8);
+/// Drains that begin together learn of each other only later, so each keeps looking whether its replicas have room.
+const CHECK_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Drain {
@@ -30,13 +32,20 @@ pub(super) struct Drain {
     /// Of the process that was asked to drain. A restart undoes it.
     generation: GenerationId,
     last_headway: Moment,
+    check_room_at: Moment,
     /// The nodes that have said that they are not draining.
     staying: BTreeSet<NodeId>,
 }
 
 impl Drain {
     pub(super) fn new(now: Moment, node: &NodeRecord) -> Self {
-        Self { node: node.id(), generation: node.generation, last_headway: now, staying: BTreeSet::new() }
+        Self {
+            node: node.id(),
+            generation: node.generation,
+            last_headway: now,
+            check_room_at: now,
+            staying: BTreeSet::new(),
+        }
     }
 
     pub(super) fn handle_staying(&mut self, node: NodeId) {
@@ -57,6 +66,9 @@ impl Drain {
         } else if !node.draining {
             effects.push(Effect::Send(self.node, LaneKey::FIRST, Message::Drain { generation: self.generation }));
             return Ok(None);
+        } else if now >= self.check_room_at {
+            self.check_room_at = now + CHECK_ROOM_EVERY;
+            check_room(now, node, directory)?;
         }
         let overview = Overview::of(directory);
         let hosted: Vec<_> = overview.shards.iter().filter(|shard| has_replica(self.node, shard)).collect();
@@ -112,6 +124,23 @@ impl Drain {
         );
         ApiError::new(409, "node_needed", message)
     }
+}
+
+/// Refuses a drain for which the other nodes' disks have no room.
+pub(super) fn check_room(now: Moment, node: &NodeRecord, directory: &Directory) -> Result<(), ApiError> {
+    let Some(shard) = directory.shard_without_room(now, node.id()).filter(|_| directory.is_in_a_shard(node.id()))
+    else {
+        return Ok(());
+    };
+    let state = if node.draining { "It goes on draining until it is restarted" } else { "It is not draining" };
+    let message = format!(
+        "do not stop {}: no other node's disk has room for the {} MiB of shard {:016x}. {state}. Start more nodes, or give \
+         them larger disks, and drain it again",
+        node.name,
+        shard.load.stored_bytes.div_ceil(1 << 20),
+        shard.id.0
+    );
+    Err(ApiError::new(409, "no_room", message))
 }
 
 /// Whether a draining node has got that far, by gossip alone.

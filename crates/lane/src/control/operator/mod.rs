@@ -95,6 +95,8 @@ enum Work {
     Remedy(Path, AdminOp, u64, OpState),
     Tasks(Pursuit, AdminOp, OpState),
     Drain(Drain),
+    /// With the node's record as it was, and the seconds that it is to announce.
+    Away(Box<NodeRecord>, u32),
     Lost(Declaration),
     Consult(Consultation),
     Query(ClusterQuery),
@@ -408,8 +410,19 @@ impl OperatorApi {
                 if !directory.nodes().any(|(_, other)| other.takes_work() && other.name != name) {
                     return Err(ApiError::new(409, "last_node", "no other node could take its work. Start one first"));
                 }
+                drain::check_room(now, node, directory)?;
                 (Work::Drain(Drain::new(now, node)), DRAIN_LIMIT)
             }
+            Request::Away { node, seconds } => {
+                let node = running_node(directory, &node)?;
+                effects.push(Effect::Send(
+                    node.id(),
+                    LaneKey::FIRST,
+                    Message::Away { generation: node.generation, seconds },
+                ));
+                (Work::Away(Box::new(node.clone()), seconds), LOOKUP_LIMIT)
+            }
+            Request::Spread => return Ok(Some(spread(directory, effects))),
         };
         let earlier =
             self.tasks.insert(task_id, Task { request: id, subject: asker.into(), deadline: now + limit, work });
@@ -436,6 +449,18 @@ pub(super) fn last_known_place(
         response.body["last_known"] = place;
     }
     response
+}
+
+/// Has each shard that has too many contexts give some away. A repeat of the request shows what is left.
+fn spread(directory: &Directory, effects: &mut Vec<Effect>) -> Value {
+    let mut contexts = 0;
+    for (shard, gifts) in loom_cluster::level(directory) {
+        contexts += gifts.takers.iter().map(|(_, count)| count).sum::<u64>();
+        effects.extend(
+            directory.shard(shard).map(|it| Effect::Send(it.leader, shard.lane(), Message::Spread(shard, gifts))),
+        );
+    }
+    json!({ "contexts": contexts, "after_ms": directory.time_to_settle().as_millis() as u64 })
 }
 
 fn just_started() -> ApiError {
@@ -564,6 +589,11 @@ impl Task {
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?
+            }
+            Work::Away(before, seconds) => {
+                let node = running_node(directory, &before.name)?;
+                (node.version > before.version && node.absence_s == *seconds)
+                    .then(|| json!({ "node": node.name, "seconds": seconds }))
             }
             Work::Lost(declaration) => declaration.advance(now, is_late, task_id, membership, effects)?,
             Work::Backup(read) => read.advance(now, task_id, directory, effects)?,

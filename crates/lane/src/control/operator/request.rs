@@ -27,6 +27,8 @@ const DEEPEST_TREE: u64 = 64;
 /// In seconds.
 const DEFAULT_LOOK_BACK: u64 = 60;
 const MAX_LOOK_BACK: u64 = 300;
+const DEFAULT_ABSENCE: u64 = 300;
+const MAX_ABSENCE_S: u32 = 3600;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Request {
@@ -37,6 +39,8 @@ pub(super) enum Request {
     InspectEntry { context: Target, field: String, key: String },
     Move { context: Path, node: String },
     Drain(String),
+    Away { node: String, seconds: u32 },
+    Spread,
     Lost(Vec<String>),
     ConsultAt(Topic, Vec<loom_units::ShardId>),
     ReadBackup(Read),
@@ -79,6 +83,11 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "backup/read") => Self::ReadBackup(arguments.body()?),
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
+            (true, "away") => Self::Away {
+                node: arguments.text("node")?.into(),
+                seconds: arguments.number("seconds", DEFAULT_ABSENCE, MAX_ABSENCE_S.into())? as u32,
+            },
+            (true, "spread") => Self::Spread,
             (true, "lost") => Self::Lost(arguments.node_names()?),
             (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
             (true, "rules") => change(Change::Rule { target: arguments.target()?, place: arguments.place()? })?,
@@ -358,6 +367,7 @@ mod tests {
             (true, "tasks/retry", json!({ "ids": ["/a:1@f", "/a:2@f"] }), 400),
             (false, "tasks", json!({ "after": "/a:1@g" }), 400),
             (true, "drain", json!({ "node": 3 }), 400),
+            (true, "away", json!({ "node": "n1", "seconds": 3601 }), 400),
             (false, "find", json!({ "name": "ada lovelace" }), 400),
             (false, "find", json!({ "name": "player:" }), 400),
             (false, "find", json!({ "name": "a:b:c" }), 400),

@@ -92,6 +92,9 @@ fn status(
             memory: rounded(work.memory, 3),
             leads: work.leads as u64,
             copies: work.replicas as u64,
+            stored_bytes: directory.stored_bytes(id),
+            disk_bytes: node.disk_bytes,
+            away_s: directory.absent_until(id).filter(|&until| now < until).map(|until| (until - now).as_secs()),
             lost: node.health == Health::Lost,
             may_stop: !is_down && !isolated && node.draining && is_drained(now, id, &overview, directory),
         }
@@ -174,6 +177,7 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
         "copies": names(directory, &record.members),
         "healthy": names(directory, &summary.healthy),
         "contexts": record.load.contexts,
+        "stored_bytes": record.load.stored_bytes,
         "events_per_s": rounded(record.load.events_per_s, 1),
     })
 }
@@ -292,8 +296,8 @@ fn advice(
     advice.extend(zone_advice(directory, overview));
     if let count @ 1.. = overview.full_shards() {
         advice.push(format!(
-            "Shards that refuse events which add data, because their disks are full: {count}. Delete contexts, or give the \
-             nodes larger disks or a larger --disk-mib."
+            "Shards that refuse events which add data, because their disks are full: {count}. Delete contexts, start more \
+             nodes, or give them larger disks or a larger --disk-mib."
         ));
     }
     if let count @ 1.. = dead_letters(overview) {

@@ -55,7 +55,8 @@ impl Replica {
         if checkpoints.owed_bytes() > self.max_owed() / 8 * 7 {
             return Some((now, CheckpointReason::Disk));
         }
-        let is_disk_full = self.fullness() >= Fullness::Full;
+        let wants_room = |erased| latest.covers.index < erased || self.fullness() >= Fullness::Tight;
+        let is_disk_full = self.fullness() >= Fullness::Full || checkpoints.made_room_at.is_some_and(wants_room);
         let mut age = settings.checkpoint_age.min(settings.max_holdover());
         if is_short_of_memory || is_disk_full {
             age /= SHORT_OF_MEMORY_AGE_SHARE;
