@@ -834,6 +834,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 
 ### Found in 7a0581c4 and its fixes
 - [A move invents dead letters](bugs/7a0581c4-a-move-invents-dead-letters.md)
+- [K54 again: full disks lost a cut that fell within a checkpoint](bugs/a-cut-within-a-checkpoint-on-full-disks.md)
 - [Two guesses about what 7a0581c4 had stored: a restored follow-up, and a torn fork](bugs/7a0581c4-two-guesses-about-old-data.md)
 - [Three leads: a caller's audience, a mirror beyond the limit, and late timers in the checker](bugs/7a0581c4-three-leads-in-clients-and-checks.md)
 - [promises-8: a full lane overrates its contexts, so none fits anywhere](bugs/promises-8-a-full-lane-overrates-its-contexts.md)

@@ -221,6 +221,22 @@ fn disks_that_are_full_give_a_backup() {
     assert_eq!(grove.check_backups().unwrap(), 1);
 }
 
+/// A full disk cleans all the time, so some of these cuts fall within a checkpoint.
+#[test]
+fn disks_that_are_full_give_a_backup_at_any_moment() -> Verdict {
+    let (mut grove, client) = fill(usize::MAX)?;
+    for pause in 0..60 {
+        for leaf in 3 * pause..3 * pause + 3 {
+            is_admitted(&mut grove, client, vec![Step::Call(leaf.to_string(), vec![Step::Noise(2990)])])?;
+        }
+        grove.run_for(ms(pause * 7 % 100))?;
+        grove.cut_backup()?;
+        assert!(grove.read_backup()?, "the snapshot {pause} was lost");
+        assert!((0..5).all(|node| grove.cluster.disk_bytes(node) <= DISK_BYTES));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_cut_keeps_segments_that_have_been_cleaned_until_events_need_the_room() -> Verdict {
     for (leaves, fits_twice) in [(150, true), (420, false)] {
