@@ -28,7 +28,7 @@ a timer was dropped from the index, and a succession that could not be read let 
 The engine has about 940 lines fewer. `layout` has 1,150 more, most of them moved, and `upgrade` has 700 besides its tests. So the whole grew. A record is one to four bytes longer, and a task up to eight.
 
 Three nodes of 7a0581c4 stored 10,000 each of follow-ups, dead letters and tasks, and 20,000 timers, on one shard. They were upgraded with `--pending-mib 1`, and a leader was killed within 80 ms of beginning to convert, eight times.
-Every follow-up, task and due timer then ran exactly once, and all letters were there. That was one run, with a debug build.
+Every follow-up, task and due timer then ran exactly once, and all letters were there. That was one run, with a debug build. 200 fresh seeds with `--backups` passed, in which 1,371 backups were restored and judged.
 
 ## Wrong guesses
 - Pages that a standby has built ahead seemed to need dropping after an upgrade. The replica already withdraws each page that its term writes.
@@ -38,4 +38,5 @@ Every follow-up, task and due timer then ran exactly once, and all letters were 
 - The shard's small tables, such as its totals, map and intents, have no version of their own. The shard's form stands for them, and they were never read as absent.
 - An upgrade can't invent what was never stored. So the engine still has values for "not known": a sender, a date of sending, a journey, and a visit's ticket that names no context.
 - The root shard takes over bans from its members' directories in the lane, since that needs the network.
+- Timers, follow-ups, tasks and dead letters still each store their caller and a restore's mark in their own way, and an address still has three histories. Both changes are now a new version of some records and a conversion.
 - The simulator has no writer of old pages. The cursor is tested on a store in memory, with a failure after every batch.

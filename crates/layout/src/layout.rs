@@ -39,7 +39,7 @@ pub const PRESENT_FORM: u8 = 10;
 pub const LAST_OLD_CALL: &[u8] = b"last old call";
 /// Another, at the root shard: the issuers of tokens.
 pub const ISSUERS: &[u8] = b"issuers";
-/// Another: the [`first_incarnation`](super::State::first_incarnation), unless that is 0.
+/// Another: the number of the first incarnation at a path that has no count of its own, unless that is 0.
 pub const FIRST_INCARNATION: &[u8] = b"first incarnation";
 /// The cell of a shard that has closed, and so takes no subtree again.
 pub const SHARD_CLOSED: &[u8] = b"closed";

@@ -8,6 +8,7 @@ use loom_protocol::Path;
 use loom_protocol::backup::Part;
 
 use crate::cells::{self, Origin};
+use crate::retry_records;
 use crate::tails::Tails;
 
 /// Turns the chunks of one backup into those of today's layout.
@@ -58,9 +59,10 @@ impl BackupUpgrade {
         let (mut new, mut rest) = (empty(old.exists), Tails(&old.cells));
         while let Some(fragment @ Fragment { key, value, is_last }) = rest.optional().ok()? {
             let (begun, mut whole) = self.unfinished.remove(&old.context).unwrap_or_else(|| (key.into(), Vec::new()));
+            let is_old_record = self.layout <= retry_records::LAST_LAYOUT && retry_records::is_cell(key);
             if *begun != *key {
                 return None;
-            } else if !cells::changes(key) {
+            } else if !cells::changes(key) && !is_old_record {
                 new.cells.extend(encode(&fragment));
                 continue;
             }
@@ -69,7 +71,9 @@ impl BackupUpgrade {
                 self.unfinished.insert(old.context.clone(), (begun, whole));
                 continue;
             }
-            for (key, value) in cells::convert(origin, key, &whole).ok()? {
+            let cells =
+                if is_old_record { retry_records::convert(key, &whole) } else { cells::convert(origin, key, &whole) };
+            for (key, value) in cells.ok()? {
                 let mut stretches = value.chunks(CHUNK_BYTES);
                 let last = stretches.next_back().unwrap_or_default();
                 for value in stretches {

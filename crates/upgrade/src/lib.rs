@@ -15,6 +15,7 @@ mod backup;
 mod cells;
 mod follow_ups;
 mod page;
+mod retry_records;
 mod shard;
 mod tables;
 mod tails;

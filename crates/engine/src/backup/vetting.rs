@@ -10,6 +10,7 @@ use crate::records::is_sound_cell;
 use crate::retry_records::{self, Imported};
 use crate::state::Damaged;
 use crate::state::layout::{EXISTS, SHARD_FLOORS, rules_of};
+use crate::state::record_key::is_record;
 
 /// What one event of a restore may write, and so the length of the longest value.
 pub(crate) const RESTORED_EVENT_BYTES: usize = 2 * limits::EVENT_BYTES;
@@ -32,7 +33,7 @@ pub(crate) fn vet_part<'a>(
         if is_last && (begun.is_none() || part.is_expiry()) {
             if !is_sound_cell(key, value) {
                 return Err(garbled_cell(context));
-            } else if retry_records::is_imported(key) {
+            } else if is_record(key) {
                 read(key, value)?;
             } else if key == SHARD_FLOORS {
                 retry_records::read_floors(value).map_err(garbled_record)?;
@@ -52,7 +53,7 @@ pub(crate) fn vet_part<'a>(
         long.start.extend(value.iter().take(space));
         if !is_last {
             *begun = Some(long);
-        } else if retry_records::is_imported(key) {
+        } else if is_record(key) {
             long.start.resize(long.length, 0);
             read(key, &long.start)?;
         }

@@ -2,8 +2,7 @@
 
 use compact_str::{CompactString, format_compact};
 use loom_pages::{Cells, Series};
-use loom_protocol::{Caller, Role, Stamp};
-use serde::Deserialize;
+use loom_protocol::{Caller, Stamp};
 use serde_bytes::ByteBuf;
 
 use super::{
@@ -11,45 +10,44 @@ use super::{
     sender_key,
 };
 use crate::expiry::Floor;
-use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1, decode};
-use crate::state::record_key::{END, client_of, head_of, is_record, sender_of, spilled_key};
+use crate::state::layout::{Key, decode};
+use crate::state::record_key::{client_of, head_of, sender_of, spilled_key};
 use crate::state::{Damaged, Slot, State};
 
-/// The bytes that ended a subject in layout 2, for a player, a server and an operator.
-const ROLES_IN_LAYOUT_2: [u8; 3] = [0xf8, 0xf9, 0xfa];
-const ROLES: [Role; 3] = [Role::Player, Role::Server, Role::Operator];
-
-/// A head in layouts 1 and 2.
-#[derive(Deserialize)]
-struct OldHead<'a> {
-    floor: u64,
-    at: u64,
-    spilled: bool,
-    #[serde(borrow)]
-    last: Option<OldRecord<'a>>,
+/// What a call came to, for those who make a backup's cells without an engine. It has no digest.
+pub struct BareRecord<'a> {
+    /// The call's number.
+    pub seq: u64,
+    /// Its date.
+    pub at: u64,
+    /// Its event's stamp.
+    pub stamp: Stamp,
+    /// Whether `bytes` are a rejection, and not a result.
+    pub rejected: bool,
+    /// Its outcome.
+    pub bytes: &'a [u8],
 }
 
-#[derive(Deserialize)]
-struct OldRecord<'a> {
-    seq: u64,
-    at: u64,
-    stamp: Stamp,
-    rejected: bool,
-    #[serde(with = "serde_bytes")]
-    bytes: &'a [u8],
-}
-
-impl OldRecord<'_> {
-    fn to_series(&self) -> Vec<u8> {
+impl BareRecord<'_> {
+    /// The cell that has this record alone, beside the head with this key.
+    pub fn spilled_cell(&self, head: &[u8]) -> (Key, Vec<u8>) {
         let (&Self { seq, at, stamp, rejected, bytes }, mut series) = (self, Vec::new());
         Record { seq, at, stamp, rejected, digest: None, bytes }.encode(0, &mut series);
-        series
+        (spilled_key(head, seq), series)
     }
-}
 
-/// Whether a backup's cell is one for [`Imported`].
-pub(crate) fn is_imported(key: &[u8]) -> bool {
-    is_record(key) || key.starts_with(SPILLED_IN_LAYOUT_1)
+    /// The value of a head that has this floor and date, and at most one record.
+    pub fn head_cell(last: Option<Self>, floor: u64, at: u64, has_spilled: bool) -> Result<Vec<u8>, Damaged> {
+        let (last, mut series) = (last.map(|last| last.spilled_cell(&[]).1), Vec::new());
+        let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
+        Series::new(floor, at, if has_spilled { SPILLED } else { 0 }).join(last, &mut series);
+        Ok(series)
+    }
+
+    /// The key of a client's head. The subject of a follow-up's caller is its sender's address.
+    pub fn head_key(caller: &Caller, client: &str, is_follow_up: bool) -> Key {
+        if is_follow_up { sender_key(&caller.subject, client) } else { client_key(caller, client) }
+    }
 }
 
 /// What a client's name for follow-ups becomes in the restore with this id. Ids add up, so names don't grow with each.
@@ -80,8 +78,8 @@ pub(super) fn is_restored_head(head: &[u8]) -> bool {
 
 /// A backup's cell of records, which has been found sound.
 pub(crate) struct Imported {
-    /// The keys of the heads that it belongs to.
-    clients: Vec<Key>,
+    /// The key of the head that it belongs to.
+    head: Key,
     is_head: bool,
     series: Vec<u8>,
 }
@@ -89,28 +87,21 @@ pub(crate) struct Imported {
 impl Imported {
     /// Reads a cell for the restore with this id.
     pub(crate) fn read(key: &[u8], value: &[u8], restore: u64) -> Result<Self, Damaged> {
-        let (clients, is_head, series) = if let Some(client) = head_of(key) {
-            (vec![client.into()], key == client, value.to_vec())
-        } else {
-            let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
-            (clients, is_head, convert_old_value(value, is_head)?)
-        };
-        let clients: Vec<Key> =
-            clients.iter().map(|client| restored_head(client, restore)).collect::<Result<_, _>>()?;
+        let stored = head_of(key).ok_or(Damaged)?;
+        let (head, is_head) = (restored_head(stored, restore)?, key == stored);
         // A pointer in the tree takes one byte more than a record's key.
-        if clients.iter().any(|client| spilled_key(client, 0).len() >= Cells::MAX_KEY) {
+        if spilled_key(&head, 0).len() >= Cells::MAX_KEY {
             return Err(Damaged);
         }
-        parse(&series)?;
+        parse(value)?;
         if !is_head {
-            parse_spilled(&series)?;
+            parse_spilled(value)?;
         }
-        Ok(Self { clients, is_head, series })
+        Ok(Self { head, is_head, series: value.to_vec() })
     }
 
-    /// The key of its head, of which a follow-up's record has only one.
     pub(crate) fn head(&self) -> &Key {
-        &self.clients[0]
+        &self.head
     }
 
     /// What all the cells of one head say of the call `seq`, if anything.
@@ -124,19 +115,8 @@ impl Imported {
 
     /// Stores it at the address whose page is `home`. Doing so again changes nothing.
     pub(crate) fn store(&self, state: &mut State, home: Slot) -> Result<(), Damaged> {
-        self.clients.iter().try_for_each(|client| store(state, home, client, self.is_head, &self.series))
+        store(state, home, &self.head, self.is_head, &self.series)
     }
-}
-
-fn convert_old_value(value: &[u8], is_head: bool) -> Result<Vec<u8>, Damaged> {
-    if !is_head {
-        return Ok(postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series());
-    }
-    let OldHead { floor, at, spilled, last } = postcard::from_bytes(value).map_err(|_| Damaged)?;
-    let (last, mut series) = (last.map(|last| last.to_series()), Vec::new());
-    let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
-    Series::new(floor, at, if spilled { SPILLED } else { 0 }).join(last, &mut series);
-    Ok(series)
 }
 
 /// Reads the floors of one of a backup's shards, if they are sound.
@@ -144,29 +124,6 @@ pub(crate) fn read_floors(value: &[u8]) -> Result<Vec<(ByteBuf, Floor)>, Damaged
     let floors: Vec<(ByteBuf, Floor)> = decode(value)?;
     let is_head = |key: &[u8]| head_of(key) == Some(key) && !is_follow_up(key) && key.len() < Cells::MAX_KEY;
     if floors.iter().all(|(client, _)| is_head(client)) { Ok(floors) } else { Err(Damaged) }
-}
-
-/// The heads that a key of layout 1 or 2 belongs to, and whether it is a head's.
-///
-/// In layout 1 a key had no role, and one record served every role of its subject. Nothing tells which of them made
-/// the call, so each gets the record, and none can have the call applied again.
-fn parse_old_key(key: &[u8]) -> Option<(Vec<Key>, bool)> {
-    let is_spilled_in_layout_1 = key.starts_with(SPILLED_IN_LAYOUT_1);
-    let key = key.strip_prefix(SPILLED_IN_LAYOUT_1).unwrap_or(key);
-    // The kind and two bytes of a hash come first.
-    let names = key.get(3..).filter(|_| is_record(key))?;
-    let (subject, rest) = names.split_at(names.iter().position(|&byte| byte >= ROLES_IN_LAYOUT_2[0])?);
-    let role = ROLES_IN_LAYOUT_2.iter().position(|&byte| byte == rest[0]);
-    let mut parts = rest[1..].splitn(2, |&byte| byte == END);
-    let (subject, client) = (str::from_utf8(subject).ok()?, str::from_utf8(parts.next()?).ok()?);
-    let (roles, is_head) = match role {
-        Some(role) => (&ROLES[role..=role], parts.next()?.is_empty()),
-        None => (&ROLES[..], !is_spilled_in_layout_1),
-    };
-    if is_follow_up(key) {
-        return Some((vec![sender_key(subject, client)], is_head));
-    }
-    Some((roles.iter().map(|&role| client_key(&Caller::new(subject, role), client)).collect(), is_head))
 }
 
 fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8]) -> Result<(), Damaged> {

@@ -18,8 +18,9 @@ use smallvec::SmallVec;
 
 pub(crate) use self::digest::{ArgumentsDigest, KnownKeys, MAX_STRINGS, StringPlaces};
 pub use self::digest::{CallDigest, Repeat, refuse_reused_id};
+pub use self::import::BareRecord;
 use self::import::is_restored_head;
-pub(crate) use self::import::{Imported, is_imported, read_floors, restored_client};
+pub(crate) use self::import::{Imported, read_floors, restored_client};
 pub(crate) use self::reclaim::{Effort, Reclaimer, acknowledged_bytes};
 use crate::expiry::Floor;
 use crate::state::layout::{self, CLIENT, Key};

@@ -773,11 +773,12 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
     let mut shard = roomy();
+    let parts = loom_upgrade::BackupUpgrade::new(1, 0).unwrap().convert(vec![part]).unwrap().concat();
     shard.restore(&[Import {
         stamp: Stamp::default(),
         at: None,
         stopped_at: None,
-        parts: vec![part],
+        parts,
         restore: Restore::default(),
     }]);
 

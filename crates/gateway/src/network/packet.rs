@@ -10,9 +10,7 @@ use crate::network::control_message::Message;
 use crate::parcel::Parcel;
 use crate::timing::{Activity, Served, Stages, Usage};
 
-/// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
-/// go on *sending* the one before until every node runs that build; see "Changing a format" in
-/// `docs/internals/architecture.md`.
+/// A lane drops packets of any other.
 pub(crate) const VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -246,7 +244,7 @@ pub fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Envelope>)> {
         rest = after;
         Some(envelope)
     });
-    (VERSION.checked_sub(header.version)? <= 1).then_some((header, envelopes))
+    (header.version == VERSION).then_some((header, envelopes))
 }
 
 /// A packet's messages, for traces and for tests that keep chosen ones back.
@@ -373,8 +371,8 @@ mod tests {
     }
 
     #[test]
-    fn only_this_version_and_the_one_before_are_taken() {
+    fn only_this_version_is_taken() {
         let is_taken = |version| open(&postcard::to_stdvec(&Header { version, ..header() }).unwrap()).is_some();
-        assert_eq!([VERSION - 1, VERSION, VERSION + 1].map(is_taken), [true, true, false]);
+        assert_eq!([VERSION - 1, VERSION, VERSION + 1].map(is_taken), [false, true, false]);
     }
 }

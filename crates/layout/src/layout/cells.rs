@@ -105,8 +105,6 @@ cell_kinds! {
     Client CLIENT [0x10] any, any, Loaded, expires;
     /// Retry records of a sender's follow-ups.
     Sender SENDER [0x11] any, any, Loaded, expires;
-    /// Only in an old backup.
-    SpilledInLayout1 SPILLED_IN_LAYOUT_1 [0x12] any, any, Loaded;
     Outputs OUTPUTS [0x13] nothing, any, Never;
     DelayedOutput DELAYED_OUTPUT [0x14] any, any, Never;
     /// Followed by the numbers of its queue and of itself.

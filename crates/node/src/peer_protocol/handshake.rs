@@ -18,10 +18,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use super::frame::{self, Frame, HEADER_BYTES};
 
 const MAGIC: [u8; 4] = *b"LOOM";
-/// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
-/// by, the one before. Fields may be added at the end of a hello, since readers ignore what is left over.
-///
-/// There have been no even versions. Skipping one keeps out the version before it, whose packets this build can't read.
+/// The version of all that nodes say to each other. Nodes of different versions refuse each other. Earlier releases admit an
+/// adjacent one, so there have been no even versions.
 pub const VERSION: u16 = 31;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
@@ -131,7 +129,7 @@ impl Hello {
             return Err(BadHandshake::Stranger);
         }
         let version = u16::from_le_bytes([opening[4], opening[5]]);
-        if version.abs_diff(VERSION) > 1 {
+        if version != VERSION {
             return Err(BadHandshake::Version(version));
         }
         let hello: Self = read_frame(stream).await?;
@@ -181,12 +179,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_adjacent_versions_are_accepted() {
+    async fn only_this_version_is_accepted() {
         let hello = hello();
-        for version in [VERSION - 1, VERSION, VERSION + 1] {
-            assert_eq!(Hello::read(&mut &hello.encode(version)[..]).await.unwrap(), hello);
+        assert_eq!(Hello::read(&mut &hello.encode(VERSION)[..]).await.unwrap(), hello);
+        for version in [VERSION - 2, VERSION - 1, VERSION + 1, VERSION + 2] {
+            let refusal = Hello::read(&mut &hello.encode(version)[..]).await.unwrap_err();
+            assert!(refusal.to_string().contains("stop all nodes"), "{refusal}");
         }
-        let refusal = Hello::read(&mut &hello.encode(VERSION + 2)[..]).await.unwrap_err();
-        assert!(refusal.to_string().contains("stop all nodes"), "{refusal}");
     }
 }
