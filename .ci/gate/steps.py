@@ -138,9 +138,9 @@ def libraries() -> Iterator[Step]:
 def counting() -> Iterator[Step]:
     """No stage of an event may take more instructions than its bound. A count does not depend on the machine's load."""
     settings = "export CARGO_TARGET_DIR=target/for-counting CARGO_PROFILE_RELEASE_LTO=off\n"
-    build = "cargo build --release --locked --package emberfall-game --bench lanes"
+    build = "cargo build --release --locked --package emberfall-game --bench lanes --bench events"
     yield Step("build-counted", settings + build, ("install-crates",), nice=COMPILING)
-    count, after = "target/debug/xtask instructions lanes --check", ("build", "build-counted", "install-debian")
+    count, after = "target/debug/xtask instructions --check", ("build", "build-counted", "install-debian")
     yield Step("instructions", settings + count, after, nice=SIMULATING, in_background=True)
 
 

@@ -53,6 +53,8 @@ Handing leaves over took the change of owner in `travel` from 46,400 to 25,900. 
 
 So an event costs half of what it did, but the aims for the game's loads were missed, and those for width were met only by queries, players, rules and guards.
 
+CI holds four loads to bounds with 5% of room. It builds them in 16 codegen units with no LTO at all, where less is inlined, so its counts are higher: 17,400 for `trade`, 6,550 for `walk`, 17,300 for `mix` and 87,200 for `travel`.
+
 ## The two failures of the prototype
 - **The script `no_wait_passes_10_s_when_a_busy_node_is_killed`** fails without it too. Unchanged code waits 10.1 s in one seed of 240 (bug K75 of 6e0c0c2c), and the script plays 48. So any change that shifts the draws fails it about one time in five. The same 10,100 ms has appeared after a change that did not touch the engine.
 - **The check of moves** limits a pause to 300 ms at p99, which an overloaded machine breaks. 7a0581c4 itself broke it in two of three full-size runs, and the prototypes in none of three.

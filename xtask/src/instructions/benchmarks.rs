@@ -32,8 +32,25 @@ const fn harness(pattern: &'static str) -> Stage {
     Stage { name: "the benchmark itself", pattern, cost: Cost::Harness }
 }
 
-pub(super) const BENCHMARKS: &[Benchmark] =
-    &[Benchmark { name: "lanes", program: "lanes", arguments: "5000 150000 60000", stages: LANES }];
+pub(super) const BENCHMARKS: &[Benchmark] = &[
+    Benchmark { name: "lanes", program: "lanes", arguments: "5000 150000 60000", stages: LANES },
+    Benchmark { name: "mix", program: "events", arguments: "mix 1 5", stages: &of_events(18_100) },
+    Benchmark { name: "trade", program: "events", arguments: "trade 1 5", stages: &of_events(18_300) },
+    Benchmark { name: "walk", program: "events", arguments: "walk 1 5", stages: &of_events(6_880) },
+    Benchmark { name: "travel", program: "events", arguments: "travel 1 5", stages: &of_events(91_500) },
+];
+
+/// An engine by itself has one stage, since the compiler freely moves code between its parts.
+const fn of_events(bound: u64) -> [Stage; 2] {
+    [
+        harness(r"^<?events::"),
+        stage(
+            "engine and handler",
+            bound,
+            r"^<?(loom_runtime|emberfall|loom_engine::(arrival|background|engine|executor|intake|job|scheduling|txn))::",
+        ),
+    ]
+}
 
 const LANES: &[Stage] = &[
     harness(r"^<?(lanes::(players|disk)|lanes::cluster::Cluster::pass_on|emberfall_check)|decode_node_frame"),
