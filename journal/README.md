@@ -35,6 +35,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
 - [Compressing batches](decisions/compressing-batches.md) *Replaced.*
+- [Copies, turns, files and pages](decisions/copies-turns-and-pages.md): small gains around a batch, a beat that lost, and a real disk.
 - [Packing batches by their shapes](decisions/packing-by-shapes.md): a tenth of Zstandard's time, and when Zstandard is still used.
 
 ### Flow control
@@ -163,6 +164,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [An account of all time](decisions/account-of-time.md): explaining every slow call without reading the clock for any, and what an overload hid.
 - [Checking at scale](decisions/checking-at-scale.md): 240 million events in 22 GB, parts that check themselves, and a runner that knows its limits.
 - [A profile-guided build](decisions/profile-guided-build.md): nodes that are killed, and a compiler that crashed.
+- [A runner that fetches ahead](decisions/a-runner-that-fetches-ahead.md)
 - [The scenario runner](decisions/load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [Testing the alerts](decisions/testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
 - [Local clusters](decisions/local-clusters.md): real processes that leave nothing behind.
@@ -876,6 +878,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Clients' records, checked after the last fixes](runs/2027-01-10-records-after-the-last-fixes.md)
 - [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)
 - [Where the time goes](runs/2027-01-10-where-the-time-goes.md): the whole evening on twelve machines, by phase, beside the limit.
+- [The world after the cheaper path](runs/2027-01-10-the-world-after-the-cheaper-path.md): the whole peak on 24 cores, and why a nearly full cluster waits.
 - [800 nodes, after the cures of the storm](runs/2027-01-10-800-nodes-after-the-cures.md): the cluster stays up; a steadier balancer takes its moves from 27,000 to 900.
 - [A second reading of the judge's excuses, and of tests that others changed](runs/2027-01-10-a-second-reading-of-judges-and-changed-tests.md)
 - [A second reading of the fixes to restores, feeds and disks](runs/2027-01-10-a-second-reading-of-restores-and-disks.md)

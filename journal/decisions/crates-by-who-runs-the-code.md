@@ -52,7 +52,6 @@ These designs were measured on 7a0581c4, with a fourth, for the engine, which [h
 
 | patch | is about | changed beyond conflicts and visibility |
 | --- | --- | --- |
-| [`path-prototype.patch`](../patches/path-prototype.patch) | packed batches, standbys, checkpoints and flushes | `shaped.rs` lies in `store` |
 | [`scatter-prototype.patch`](../patches/scatter-prototype.patch) | several shards for a lane, even load, and background work in spare time | `slack.rs` lies in `gateway`, and a slot's turn goes to `first_members` |
 | [`players-prototype.patch`](../patches/players-prototype.patch) | mirrors, outputs and sockets for many players | `expect_deliveries` belongs to `Transport` |
 
