@@ -49,11 +49,11 @@ It was run on a quiet machine, with several shards a lane, as five nodes of two 
 
 † The host withheld much of the machine.
 
-Latency did not change either. Lanes that share cores don't reach their seals together, so on three cores a flush held 50 events instead of 45. It is [`a-common-beat.patch`](../patches/a-common-beat.patch), whose switch is `XB`. It and the next patch apply to 95ccc166. It was not run on separate machines.
+Latency did not change either. Lanes that share cores don't reach their seals together, so on three cores a flush held 50 events instead of 45. It is [`a-common-beat.patch`](../patches/a-common-beat.patch), whose switch is `XB`. It applies to 95ccc166. It was not run on separate machines.
 
 **Keeping freed memory.** The kernel's clearing of pages had been put down to a cold start's growth. On five small nodes much of it was for buffers that live a few milliseconds, in memory that mimalloc had just given back.
 Without any giving back, page faults fell from 0.67 to 0.25 µs in one pair, and the peak of memory did not rise. But at full size, a delay of 40 s in place of 4 changed nothing:
-14.6, 14.3 and 14.4 µs against 15.9 †, 13.8 and 15.0, with the same time in the kernel. It might raise the peak of a small node, so it stays out, as [`a-longer-purge-delay.patch`](../patches/a-longer-purge-delay.patch).
+14.6, 14.3 and 14.4 µs against 15.9 †, 13.8 and 15.0, with the same time in the kernel. It might raise the peak of a small node, so it stays out, as [`a-longer-purge-delay.patch`](../patches/a-longer-purge-delay.patch), which applies to b2d47207.
 
 **Not built.** Asking for a thread's times only after a late wakeup would save about 0.3 µs on a quiet lane, but the balancer reads the waits for a core from them.
 Caching the identity and the name of the log's last file would save about as much.

@@ -37,13 +37,15 @@ The log copied nothing. Each shard began a checkpoint about every 11 s, always b
 
 No profile was taken at this size. One of five one-lane nodes on three busy cores, which were overloaded and so had few heirs, came to 15.6 µs: the engine 6.1, calls 2.6, replication 3.6, storage 2.6 and the loop 0.65.
 
+Under `cargo xtask instructions lanes`, an event went from about 81,000 instructions at b5861a78, in a run that had no heirs yet, to 40,400 at 71f563b7.
+
 ## Why a nearly full cluster waits
 
 **It is a queue.** At 14 µs the peak needs 21 of the 24 cores. With a tenth to spare, a lane that falls a second behind needs ten to catch up. Players keep up to four calls each, which is five seconds of a lane's work, so nothing is dropped and the backlog shows as waiting.
 In the windows with a p99 of over a second, 94% or more of the slowest events' time was spent behind a window at the runner.
 
-- A small cluster showed one such spell whole. All its cores stayed full while its rate fell from 130,000 to about 100,000 events/s for three seconds. The median rose to 0.8 s, and was back after four more. Nothing in Loom's log changed meanwhile; other programs were busy on that machine.
-- Here the slack shrinks as the run goes on. Checkpoints begin after about 10 s, and the cost rises by 1 to 2.5 µs. In most runs the second window was the best and the last the worst.
+- A small cluster showed one such spell whole. All its cores stayed full while its rate fell from 130,000 to about 100,000 events/s for three seconds. The median rose to 0.8 s, and was back after four more. Other programs were busy on that machine.
+- Here the slack shrinks as the run goes on. Checkpoints begin after about 10 s, and the cost rises by 1 to 3 µs. In most runs the last two windows were worse than the first two.
 - The balancer's moves go with the bad runs. Which causes which was not found.
 
 **A cold start is the same thing, briefly.** The first 3 s cost about 2 µs more an event, on the lanes, which takes up all the slack. The kernel's share is no larger then, so the clearing of new pages is not the cause. The first window's p99 was 51 to 451 ms, but for the first run.

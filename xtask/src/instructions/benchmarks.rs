@@ -68,7 +68,7 @@ const LANES: &[Stage] = &[
     stage("packets", 1_500, r"^<?(loom_gateway::network::(outbox|packet)|loom_replica::message)|handle_packet"),
     stage(
         "engine",
-        35_000,
+        19_000,
         r"^<?loom_engine::(background|engine|executor|intake|job|retry_records|scheduling|state|txn)",
     ),
     stage(
