@@ -20,6 +20,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The numbered log](decisions/the-numbered-log.md): pages by number, who keeps a page until a checkpoint, and retry records that cost one small write.
 - [Direct calls](decisions/direct-calls.md): a second path that handles one case, and a simulator that never took it. *Replaced.*
 - [One path for every call](decisions/one-path-for-calls.md): one table for each connection, batches that share their cache misses, and stages on demand.
+- [Fewer instructions for a call](decisions/fewer-instructions-for-a-call.md): small slots, runs for engines and drivers, and texts read by words.
 - [Resident pages](decisions/resident-pages.md): places for short fields, leaves that shift nothing, and a prefetcher that learns.
 - [A handler is run again, instead of waiting](decisions/run-again-instead-of-waiting.md): how an event spans shards and holds no lock at home.
 - [The same answer in every placement](decisions/same-answers-in-every-placement.md): long sequences of calls, random numbers and limits across shards.

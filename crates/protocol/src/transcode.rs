@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::json::{Tree, write_integer, write_string};
 use crate::json_forms::{KEY_DEPTH, RAW_JSON, name_of_float, resembles_none};
 use crate::message_pack::{SOME, Token, Tokens, as_text};
+use crate::words::plain_word;
 
 /// A key that is not a string is written as JSON and then quoted. Keys within keys would double it at each level. So it
 /// may have so many bytes, or else so many for each byte of its MessagePack. No key within [`KEY_DEPTH`] needs more.
@@ -29,24 +30,23 @@ struct Container {
     input_left: usize,
 }
 
-/// Appends `input`, which must be exactly one value. After `None`, `out` ends in garbage.
-pub(crate) fn write_as_json(input: &[u8], out: &mut Vec<u8>) -> Option<()> {
-    let mut input = Tokens::new(input);
+/// Appends `all`, which must be exactly one value. After `None`, `out` ends in garbage.
+pub(crate) fn write_as_json(all: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let mut input = Tokens::new(all);
     let mut open = SmallVec::new();
     loop {
         write_token(&mut input, &mut open, out)?;
         if open.is_empty() {
             return (input.bytes_left() == 0).then_some(());
         }
-        open.last_mut().into_iter().for_each(|container| write_simple_items(&mut input, container, out));
+        open.last_mut().into_iter().for_each(|container| write_simple_items(all, &mut input, container, out));
     }
 }
 
 /// Goes on through a container for as long as it has short, plain strings and small numbers, which most results are made of. It leaves
 /// the last item.
 #[inline]
-fn write_simple_items(input: &mut Tokens<'_>, container: &mut Container, out: &mut Vec<u8>) {
-    let is_plain = |text: &&[u8]| text.iter().all(|byte| matches!(byte, b' '..=0x7f) && !b"\"\\".contains(byte));
+fn write_simple_items(all: &[u8], input: &mut Tokens<'_>, container: &mut Container, out: &mut Vec<u8>) {
     let (mut items_left, mut rest) = (container.items_left, *input);
     while items_left > 1 {
         let is_key = container.is_map && items_left % 2 == 0;
@@ -59,10 +59,15 @@ fn write_simple_items(input: &mut Tokens<'_>, container: &mut Container, out: &m
                     out.push(b',');
                 }
             }
-        } else if let Some(text) = rest.short_text().filter(is_plain) {
-            out.push(b'"');
-            out.extend_from_slice(text);
-            out.extend_from_slice(&[b'"', if is_key { b':' } else { b',' }]);
+        } else if let Some(text) = rest.short_text()
+            && let Some(word) = plain_word(&all[all.len() - rest.bytes_left() - text.len()..], text.len())
+        {
+            // A piece of a fixed size takes no call to copy it.
+            let (mut piece, end) = ([b'"'; 16], out.len() + text.len() + 3);
+            piece[1..9].copy_from_slice(&word.to_le_bytes());
+            out.extend_from_slice(&piece);
+            out[end - 2..end].copy_from_slice(&[b'"', if is_key { b':' } else { b',' }]);
+            out.truncate(end);
         } else {
             break;
         }

@@ -14,6 +14,22 @@ fn bytes_like(word: u64, byte: u8) -> u64 {
     zero_bytes(word ^ (EACH_BYTE * u64::from(byte)))
 }
 
+/// Has the highest bit set in the first byte that a JSON string can't hold as it is, and in none before that.
+#[inline(always)]
+fn special_bytes(word: u64) -> u64 {
+    let below = |word: u64, bound: u8| word.wrapping_sub(EACH_BYTE * u64::from(bound));
+    // That flips the bit by which a quote differs from a blank, and leaves the control bytes among themselves.
+    (below(word ^ (EACH_BYTE * 2), b' ' + 1) | below(word ^ (EACH_BYTE * u64::from(b'\\')), 1)) & !word & !LOW_BITS
+}
+
+/// The first `length` bytes of `text`, if there are eight in all, and those are ASCII that a JSON string can hold.
+#[inline(always)]
+pub(crate) fn plain_word(text: &[u8], length: usize) -> Option<u64> {
+    let (word, mask) =
+        (u64::from_le_bytes(*text.first_chunk()?), u64::MAX.checked_shr(64_usize.checked_sub(8 * length)? as u32)?);
+    ((special_bytes(word) | word) & !LOW_BITS & mask == 0).then_some(word & mask)
+}
+
 /// Where `byte` last occurs.
 #[inline(always)]
 pub(crate) fn find_last(mut text: &[u8], byte: u8) -> Option<usize> {
@@ -31,8 +47,7 @@ pub(crate) fn find_last(mut text: &[u8], byte: u8) -> Option<usize> {
 pub(crate) fn find_special(text: &[u8]) -> Option<usize> {
     let mut rest = text;
     while let Some((&word, after)) = rest.split_first_chunk() {
-        let word = u64::from_le_bytes(word);
-        let found = bytes_like(word, b'"') | bytes_like(word, b'\\') | zero_bytes(word & (EACH_BYTE * 0xe0));
+        let found = special_bytes(u64::from_le_bytes(word));
         if found != 0 {
             return Some(text.len() - rest.len() + found.trailing_zeros() as usize / 8);
         }
@@ -56,6 +71,12 @@ fn each_search_finds_what_a_plain_one_does() {
             let mut text = vec![filler; length];
             (text[at], text[at / 2]) = (byte, byte);
             assert_eq!(find_last(&text, b':'), text.iter().rposition(|&byte| byte == b':'));
+            let is_plain = |text: &[u8]| text.is_ascii() && find_special(text).is_none();
+            let is_word = length >= 8 && (1..=8).contains(&at) && is_plain(&text[..at]);
+            assert_eq!(
+                plain_word(&text, at).map(|word| word.to_le_bytes()[..at].to_vec()),
+                is_word.then(|| text[..at].to_vec())
+            );
             assert_eq!(find_special(&text), text.iter().position(|&byte| byte < b' ' || b"\"\\".contains(&byte)));
         }
     }

@@ -116,6 +116,9 @@ impl Usage {
     /// The same mix in exactly `micros`.
     fn scaled_to(&self, mut micros: u64) -> Self {
         let mut left: u64 = self.0.iter().sum();
+        if left == micros {
+            return *self;
+        }
         let mut scaled = Self::default();
         if left == 0 {
             scaled.0[Activity::Idle as usize] = micros;
@@ -339,6 +342,9 @@ impl Ledger {
         }
         let next = partition_near_end(&self.timeline, |entry| entry.at <= at).max(1);
         let before = &self.timeline[next - 1];
+        if at <= before.at {
+            return before.totals;
+        }
         let after = self.timeline.get(next).unwrap_or(&self.latest);
         let part = after.totals.since(&before.totals).scaled_to(at.saturating_sub(before.at));
         Usage(std::array::from_fn(|at| before.totals.0[at] + part.0[at]))

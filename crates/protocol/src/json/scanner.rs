@@ -119,6 +119,20 @@ pub(super) fn plain_text(text: &[u8]) -> Option<(&[u8], &[u8])> {
     Some((contents, rest.strip_prefix(b"\"")?))
 }
 
+/// The natural number that `text` begins with, and what follows it. A fraction or an exponent is left there, where a comma should be.
+#[inline(always)]
+pub(super) fn plain_natural(text: &[u8]) -> Option<(u64, &[u8])> {
+    if let [b'0', rest @ ..] = text {
+        return Some((0, rest));
+    }
+    let (mut value, mut rest) = (0_u64, text);
+    while let [digit @ b'0'..=b'9', after @ ..] = rest {
+        (value, rest) = (value.wrapping_mul(10).wrapping_add((digit - b'0').into()), after);
+    }
+    // So many digits always fit.
+    (1..20).contains(&(text.len() - rest.len())).then_some((value, rest))
+}
+
 #[inline(always)]
 fn after_plain_value(text: &[u8], levels: u8) -> Option<&[u8]> {
     match text {

@@ -2,7 +2,7 @@
 //!
 //! This refuses nothing. Whatever it does not take is read by its [fields](super::fields), which also say what is wrong with it.
 
-use super::scanner::{plain_length, plain_text};
+use super::scanner::{plain_length, plain_natural, plain_text};
 use crate::reading::BorrowedCall;
 use crate::{Call, Encoding, MAX_CALL_BYTES, MAX_CLIENT_BYTES};
 
@@ -60,18 +60,11 @@ impl<'a> Rest<'a> {
         crate::message_pack::as_text(text)
     }
 
-    /// A fraction or an exponent is left unread, and so is found where a comma should be.
     #[inline(always)]
     fn number(&mut self) -> Option<u64> {
-        if self.skip(b"0") {
-            return Some(0);
-        }
-        let (mut value, all) = (0_u64, self.0.len());
-        while let [digit @ b'0'..=b'9', rest @ ..] = self.0 {
-            (value, self.0) = (value.wrapping_mul(10).wrapping_add((digit - b'0').into()), rest);
-        }
-        // So many digits always fit.
-        (1..20).contains(&(all - self.0.len())).then_some(value)
+        let number;
+        (number, self.0) = plain_natural(self.0)?;
+        Some(number)
     }
 }
 

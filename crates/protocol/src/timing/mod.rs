@@ -141,8 +141,14 @@ impl<Node: Clone + PartialEq> Stages<Node> {
     pub fn condense(&mut self) {
         let sliver = self.micros() / SLIVER;
         let spans = &mut self.0;
-        for later in 1..spans.len() {
+        // For each stage, the causes that it has had. Most spans are the first of their kind, and need no search.
+        let mut seen = [0_u64; Stage::ALL.len()];
+        for later in 0..spans.len() {
             let span = &spans[later];
+            let (causes, cause) = (&mut seen[span.stage as usize % Stage::ALL.len()], 1 << (span.cause as u8 % 64));
+            if std::mem::replace(causes, *causes | cause) & cause == 0 {
+                continue;
+            }
             let is_same = |other: &Span<Node>| {
                 (other.stage, other.cause) == (span.stage, span.cause) && other.node == span.node && other.on == span.on
             };
