@@ -101,10 +101,13 @@ impl Search {
 
     /// Whether a round is wanted after the `last`. The replicas that have answered that will tell of a new leader unasked.
     pub(super) fn wants_round(&self, now: Moment, last: &Round) -> bool {
-        let has_become_late = self.silence_when_asked < Silence::Late.after() && self.silence >= Silence::Late.after();
         let is_answered = !self.has_news && last.answers >= last.majority && now - last.at < REMINDERS;
-        // The first round of a late shard probes for a detour.
-        now >= self.round_at && (!is_answered || self.lacks_map() || has_become_late)
+        now >= self.round_at && (!is_answered || self.lacks_map() || self.has_become_late())
+    }
+
+    /// Whether its next round is the first to probe for a detour.
+    fn has_become_late(&self) -> bool {
+        self.silence_when_asked < Silence::Late.after() && self.silence >= Silence::Late.after()
     }
 
     /// When to look again: at the `usual` time, or just as the shard becomes late.
@@ -125,15 +128,21 @@ impl Search {
 
     /// What the round after `last` counts as.
     pub(super) fn next_try(&self, last: &Round) -> Try {
-        if self.has_news && last.answers >= last.majority { Try::First } else { Try::Further }
+        if (self.has_news || self.has_become_late()) && last.answers >= last.majority {
+            Try::First
+        } else {
+            Try::Further
+        }
     }
 
     /// Rounds are wanted at every heartbeat for as long as an election may take, and then ever more seldom.
     pub(super) fn begin_round(&mut self, now: Moment, asked: usize, paid_as: Try) -> Round {
         let overdue_by = self.silence.saturating_sub(Silence::Failed.after());
+        // Replicas that answer promptly may still elect nobody, in every shard at once. So those later rounds are never free.
+        let paid_as = Some(paid_as).filter(|_| overdue_by.is_zero() || self.has_news);
         (self.round_at, self.has_news) = (now + (overdue_by / 2).min(SLOWEST_ROUNDS), self.is_wary());
         (self.rounds, self.asked, self.silence_when_asked) = (self.rounds + 1, asked, self.silence);
-        Round { at: now, paid_as: Some(paid_as), majority: asked / 2 + 1, answers: 0, prompt: Vec::new() }
+        Round { at: now, paid_as, majority: asked / 2 + 1, answers: 0, prompt: Vec::new() }
     }
 
     pub(super) fn most_replicas_answer(&self) -> bool {
