@@ -199,6 +199,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Players go back when no node can serve them](decisions/players-go-back.md)
 - [A silent shard's calls are held, and a new link repeats few](decisions/holding-a-silent-shards-calls.md)
 - [What a lane sends unasked is rationed](decisions/rations-for-what-is-sent-unasked.md)
+- [The loops that were left after the search had its ration](decisions/the-loops-after-the-search.md)
 
 ## Bugs
 
