@@ -36,7 +36,7 @@ The simulator's figures have one switch off at a time. Real runs were on a machi
 | A detour is taken 100 ms after its echo, and calls are sent again only if a link or a detour may have lost them. | A slow leader answers on both ways at once. | A script shows no detour and no copy. It was not measured on real nodes. |
 | A turn reads packets for 10 ms. | See [`backlog.rs`](../../crates/node/src/worker/backlog.rs). | Only unit tests show it. The simulator's turns have no such slice. |
 
-On real nodes the default storm was well after 7 s in each of seven runs, on five builds that had most of these changes. `status`, `where` and `/metrics` answered every time in the three runs that asked.
+On real nodes the default storm was well after 7 s in each of seven runs, on six builds that had most of these changes. `status`, `where` and `/metrics` answered every time in the three runs that asked.
 
 ## Options that lost
 - **Waiting 100 ms after the echo, and nothing else,** made a call across a dead link take 550 ms, where 500 are promised. The probe now leaves at 350 ms exactly, not at the next look.
@@ -47,6 +47,6 @@ On real nodes the default storm was well after 7 s in each of seven runs, on fiv
 - **Fewer routine dials of fellows.** They are constant, and 16 of a node's 4,000 packets a second at full size, by estimate. Fewer would leave `tolerates` wrong for longer.
 
 ## What is left
-- **Lookups and probes miss their mark of 50 a second.** A node sends about 25 while the squeeze lasts, and over 100 in the 2 s after it, when the links deliver what they have held. The check's window has both.
+- **Lookups and probes miss their mark of 50 a second.** A node sends about 25 while the squeeze lasts, and over 100 in the 2 s after it, when the links deliver what they have held. The check's window has both, and gave 53. That is storm-1. Its demand has left `storm_squeeze` unchanged, for `storm_searches`, which is expected to fail.
 - Gossip doubled during the second run of 800 nodes. By reading, news of load alone goes every 150 ms, and other news every 480 ms at that size. So a cluster that calms down sends more messages, up to 27 a second from each node.
 - Players with a socket each still roam for 7 s in a general outage. Their first calls after it are all passed on.
