@@ -51,7 +51,7 @@ Handing leaves over took the change of owner in `travel` from 46,400 to 25,900. 
 | with a timer, and its run | 30,600 | 23,100 | |
 | with a follow-up, and its run | 65,600 | 53,700 | |
 
-So an event costs half of what it did, but the aims for the game's loads were missed, and those for width were met only by queries, players, rules and guards.
+So an event takes half the instructions that it did. The engine has not been timed by itself on a quiet machine. The aims for the game's loads were missed, and those for width were met only by queries, players, rules and guards.
 
 CI holds four loads to bounds with 5% of room. It builds them in 16 codegen units with no LTO at all, where less is inlined, so its counts are higher: 17,400 for `trade`, 6,550 for `walk`, 17,300 for `mix` and 87,200 for `travel`.
 
