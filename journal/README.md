@@ -70,6 +70,9 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
 - [Noticing a silent machine sooner](decisions/silent-machines.md): a busy leader's promise, one scale of silence, and heirs.
 - [A shard's next leader keeps its pages built](decisions/warm-heirs.md): failovers and handovers that replay nothing, for 6% more CPU.
+- [Background work uses a lane's slack](decisions/background-work-uses-slack.md): one budget, and nothing that comes due later.
+- [An heir lends its pages, and a cold leader preloads](decisions/lending-and-preloading.md): no second copy of the tail, and a mark that long tails still miss.
+- [A long period, with every busy page kept](decisions/the-long-period.md): 3 µs an event, where the disk has room for it.
 - [Where a lost machine's shards go](decisions/where-orphans-go.md): both ways round the ring, and to the heir even if its log is short.
 - [Busy shards take turns at repair](decisions/repair-in-turns.md): one copy at a time from each node, and one to it.
 - [Repair yields to play](decisions/repair-yields-to-play.md): busy machines wait for a reboot, and a purge no longer stops the log.

@@ -666,8 +666,6 @@ fn full_disks_judge_a_deletion_across_shards_as_a_whole() -> Verdict {
 #[test]
 fn bans_and_rules_are_taken_while_all_disks_are_full() -> Verdict {
     let mut orchard = Orchard::plant(64 << 20, Some(DISK_BYTES), 300)?;
-    // A checkpoint that ended just after the disks were measured would leave them overfull.
-    orchard.grove.run_for(ms(1000))?;
     orchard.shrink_disks()?;
     let grove = &mut orchard.grove;
     for (endpoint, change) in

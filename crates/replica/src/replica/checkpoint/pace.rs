@@ -44,6 +44,12 @@ impl Pace {
         earned
     }
 
+    /// How many bytes of images one turn of the slack may have, before the new writes are [paid for](Self::pay). A checkpoint that ends
+    /// soon leaves a short log, which a disk that shrinks can still checkpoint.
+    pub(super) fn turn_bytes(&self, logged_bytes: usize) -> usize {
+        2 * (logged_bytes - self.paid_bytes)
+    }
+
     pub(super) fn is_behind(&self) -> bool {
         self.credit > 0
     }
