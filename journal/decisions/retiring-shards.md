@@ -39,3 +39,10 @@ Replicas leave no tombstones, and those of earlier members are dropped too. An e
 
 ## Tests
 `retirement.rs` in the simulator has a script for each step, and for each row of the manual's table but forks. The seeds from 5,000,000,000 retire busy shards amid all faults. The first 120, with backups, retired 236 shards and broke nothing.
+
+## A circle that the maps' test found
+
+Seed 68: the root shard inherited one shard's stale entry for a subtree, which hid the older entry further up into which another
+retired shard had absorbed it. So once any shard has retired, the root gives out all its entries on a path in turn, whatever their
+epochs. In a copy of the test with 40,000 histories, lanes' own routes and up to 5,000 hops, every path was reached. With the test's
+200 hops, seed 9,130 runs out of them by its draws.

@@ -38,6 +38,8 @@ pub struct Map {
     retired: RetiredShards,
     /// Whether some entry may name one of those.
     has_dead_ends: bool,
+    /// Whether it is the root shard's, and holds entries of retired shards beside its own.
+    is_merged: bool,
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -61,6 +63,7 @@ impl Map {
             sources: BTreeMap::new(),
             retired: RetiredShards::default(),
             has_dead_ends: false,
+            is_merged: false,
         }
     }
 
@@ -88,7 +91,8 @@ impl Map {
         let mut choices: Vec<&Route> = Vec::new();
         let entries = path.lineage().filter_map(|prefix| self.routes.get(prefix));
         for route in entries.take_while(|route| route.shard != self.me) {
-            if choices.last().is_none_or(|beneath| route.epoch > beneath.epoch) {
+            // One shard's stale entry must not hide the older one into which another has absorbed it.
+            if self.is_merged || choices.last().is_none_or(|beneath| route.epoch > beneath.epoch) {
                 choices.push(route);
             }
         }
@@ -222,6 +226,7 @@ impl Map {
     /// Points some of the entries that name retired shards at the `root` shard. That drops its own, since it has inherited a newer
     /// one above each. Returns whether more are left.
     pub(crate) fn pass_by_retired(&mut self, root: ShardId, log: &mut Log) -> bool {
+        self.is_merged = self.me == root;
         if !self.has_dead_ends || log.is_full() {
             return self.has_dead_ends;
         }
