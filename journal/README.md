@@ -181,6 +181,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [One history through changes of members](decisions/one-history.md)
 - [Restores in place: run again within, hold at the border](decisions/restores-in-place.md)
 - [The balancer's rule](decisions/the-balancers-rule.md)
+- [A balancer that keeps still on shared machines](decisions/a-steady-balancer.md): waits for a core are not taken at face value.
+- [Scattering a busy lane's failure over four others](decisions/scattered-failover.md): built and **not merged,** since getting there costs too much.
 - [The order of backups: eras and stamps](decisions/the-order-of-backups.md)
 - [One reader of JSON for nodes and the Rust client](decisions/one-reader-of-json.md)
 - [Large pages are cleaned a segment at a time](decisions/thinning-large-pages.md)

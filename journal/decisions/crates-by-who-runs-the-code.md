@@ -52,7 +52,7 @@ These designs were measured on 7a0581c4, with a fourth, for the engine, which [h
 
 | patch | is about | changed beyond conflicts and visibility |
 | --- | --- | --- |
-| [`scatter-prototype.patch`](../patches/scatter-prototype.patch) | several shards for a lane, even load, and background work in spare time | `slack.rs` lies in `gateway`, and a slot's turn goes to `first_members` |
+| [`spare-lanes-prototype.patch`](../patches/spare-lanes-prototype.patch) | spare lanes, and the first form of [scattering](scattered-failover.md), which shares their code | `slack.rs` lies in `gateway`, and a slot's turn goes to `first_members` |
 | [`players-prototype.patch`](../patches/players-prototype.patch) | mirrors, outputs and sockets for many players | `expect_deliveries` belongs to `Transport` |
 
 With each, Clippy type-checks all libraries of the workspace, and warns only of four places in the engine's. Nothing was built, run or measured, and programs, benchmarks and most tests were
