@@ -1,7 +1,10 @@
-# Reads stall on tiny disks that have just been relieved
+# grow-1: reads stall on tiny disks that have just been relieved
 
-Open. `growth::new_machines_relieve_disks_that_one_region_has_filled_and_it_stays_spread`, seed 1, is ignored for it.
+Open. `growth::tiny_disks_that_were_relieved_answer_a_read_of_every_context` is expected to fail for it.
 
 The script's own assertions hold: rooms move for `disk`, stay spread, and no disk is above 65%. The final audit then inspects
 6,000 players on disks of about 400 KB, and some inspections are not answered within 25 s. One replica of their shard is
 reachable, unhealthy and 21 entries behind.
+
+The script first had 24 rooms of 250 players. None of those moved: a room was 45 KB, and more than the largest entry that the
+receivers' disks admitted. That is listed as a known issue of its own, and the script now has 150 rooms of 40.

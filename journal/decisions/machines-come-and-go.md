@@ -36,3 +36,7 @@ A term's first record vouched only for its leader, and the record that corrected
 ## Login services and buckets
 - One old answer from a cache threw 200 of 200 players out. Ending only open connections later would have left their reconnections refused. So the set itself is kept until a second answer agrees.
 - An upload had 15 minutes and no second try. The library can't tell when a body has been sent, so each request gets the time that its size needs.
+
+## What was checked
+The field checks for these kinds pass, one run each with debug programs, and without their controls. With twice the disk the fullest is at 60%. 95 nodes have 95 shards after a second rise, and a shrunk cluster of five has five.
+A core has 2.0 to 5.4 replicas among machines of two sizes. `record_tides`, the checked run from 5 nodes to 50 and back, is written and has never been run.
