@@ -151,9 +151,10 @@ impl Clocks {
         self.testimony = Some((offset(unix_ms, now), now));
     }
 
-    /// A question for some peers, if most of them seem to be behind this node's clock and it is time to ask again.
+    /// A question for some peers, if most of them seem to differ from this node's clock and it is time to ask again.
+    /// A clock that is behind needs the answers for the moment when it is set right.
     pub(crate) fn question(&mut self, now: Now) -> Option<(ClockQuestion, Vec<NodeId>)> {
-        if offset(now.unix_ms, now.moment) - self.earliest <= JITTER {
+        if (offset(now.unix_ms, now.moment) - self.earliest).abs() <= JITTER {
             return None;
         }
         self.round_trips.ask(now.moment, self.readings.iter().map(|(&node, &(_, heard))| (heard, node)))
@@ -444,6 +445,17 @@ mod tests {
             let spell = Spell { own_error, ..CALM };
             let dates = dates_through(&[Spell { ms: 10, ..spell }, spell]);
             assert!(dates.iter().all(|&(date, _)| date == 0), "{own_error}: {dates:?}");
+        }
+    }
+
+    #[test]
+    fn a_clock_that_was_behind_gives_true_dates_as_soon_as_it_is_set_right() {
+        for own_error in [-100, -300, -5000] {
+            for outward_ms in [0, 250] {
+                let late = Spell { inward_ms: 250, outward_ms, ..CALM };
+                let dates = dates_through(&[Spell { ms: 20_000, own_error, ..late }, late]);
+                assert!(dates.iter().all(|&(date, _)| date == 0), "{own_error}: {dates:?}");
+            }
         }
     }
 
