@@ -152,7 +152,10 @@ impl Platter {
     }
 
     pub(crate) fn holds(&self, marker: &[u8]) -> bool {
-        let entries = self.image.logs.values().flat_map(|log| &log.entries).map(|entry| &entry.data[..]);
+        let logs = self.image.logs.values().map(|log| log.entries.iter().map(|entry| &entry.data[..]));
+        // An entry that is packed by its shapes has a marker only in pieces.
+        let batches = Vec::from_iter(logs.clone().flat_map(loom_replica::fuzzing::entries));
+        let entries = logs.flatten().chain(batches.iter().map(Vec::as_slice));
         let files = self.image.stores.values().flat_map(|store| store.segments.values()).map(|file| &file.bytes[..]);
         entries.chain(files).any(|bytes| has_marker(bytes, marker))
     }
