@@ -32,8 +32,8 @@ A reading bounds a peer's clock from below, and the answer to a question bounds 
 A right clock lies within every right peer's bounds, whatever the delays are, so it is never moved. A wrong one is moved toward the truth and never past it, which is what the limit allows.
 On a healthy network a clock that is 300 ms ahead dates a change late by one packet's travel, so "create it, and then send to it" still works.
 
-A lane asks four peers, once a second until they have answered and then every 4 s, and only while most readings are over 2 ms behind its clock. Asking all peers would have kept each of them heard for ever, and so linked every node to every other.
-Until answers come, a step of the own clock is not believed. Timers and ids still go by the earliest time, since they must not be early.
+A lane asks four peers, once a second until they have answered and then every 4 s, and only while most readings are over 2 ms from its clock. Asking all peers would have kept each of them heard for ever, and so linked every node to every other.
+Until answers come, a step of the own clock is not believed, which [leaves a part of the bug open](../runs/2027-01-10-a-second-reading-of-the-rewrites-tests.md#the-four-fixes). Timers and ids still go by the earliest time, since they must not be early.
 
 Three siblings had the same flaw, and now use the same date: the arrival that makes a path forget its last context, the loading of a follow-up by a restore, and, with delays of over 2 s, a deletion. With delays of over 10 s a sending's date was late too.
 
