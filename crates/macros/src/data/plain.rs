@@ -83,7 +83,9 @@ impl Code {
         };
         (fields.len() <= MAX_MEMBERS && fields.iter().all(is_plain)).then_some(())?;
         let (parts, members) = (parts(fields.len()), fields.iter().map(|field| &field.member));
-        let values = parts.iter().map(|part| quote!(::loom::generated::Exact::write_plain(#part, __ink);));
+        // Naming the type keeps the compiler from repeating its error for one that is not data.
+        let values = (parts.iter().zip(fields))
+            .map(|(part, Field { ty, .. })| quote!(<#ty as ::loom::generated::Exact>::write_plain(#part, __ink);));
         let (write, read) = match (style, fields) {
             (Style::Newtype, [Field { ty, .. }]) => {
                 (quote!(#(#values)*), quote!({ <#ty as ::loom::generated::Exact>::read_plain(__bytes).map(#make) }))
