@@ -126,7 +126,7 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
       # The drain's time, and the ten seconds that a handover may take.
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 135
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
@@ -169,8 +169,7 @@ spec:
             - { name: LOOM_KEYS, value: /etc/loom/keys }
             - { name: LOOM_WITNESS_DIR, value: /run/loom }
             - { name: LOOM_CORES, value: "2" }
-            - { name: LOOM_AWAY_ON_STOP, value: "300" }
-            - { name: LOOM_DRAIN_ON_STOP, value: "0" }
+            - { name: LOOM_DRAIN_ON_STOP, value: "120" }
             - { name: LOOM_LOG_JSON, value: "true" }
           ports:
             - { name: clients, containerPort: 7700 }

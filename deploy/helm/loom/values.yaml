@@ -34,10 +34,8 @@ storage:
   # Empty for the default class. Every reply waits for a flush, so choose a fast one.
   className: ""
 
-# A pod that is back with its volume within so many seconds has nothing copied away meanwhile.
-awaySeconds: 300
-# The longest that a node drains before it stops. That keeps two losses tolerated throughout an update, and copies all its data twice.
-drainSeconds: 0
+# The longest that a node drains before it stops. With more than five nodes, allow for copying all its data.
+drainSeconds: 120
 # The longest that a node may take to read its disk, before it is restarted.
 startSeconds: 1800
 

@@ -75,7 +75,6 @@ spec:
             - { name: LOOM_KEYS, value: /etc/loom/keys }
             - { name: LOOM_WITNESS_DIR, value: /run/loom }
             - { name: LOOM_CORES, value: {{ quote .Values.cores }} }
-            - { name: LOOM_AWAY_ON_STOP, value: {{ quote .Values.awaySeconds }} }
             - { name: LOOM_DRAIN_ON_STOP, value: {{ quote .Values.drainSeconds }} }
             - { name: LOOM_LOG_JSON, value: "true" }
             {{- with $proxies.addresses }}
