@@ -31,7 +31,7 @@ The simulator's figures have one switch off at a time. Real runs were on a machi
 | Replicas that have answered are asked again only after 500 ms, and repeats have a burst of 8. | They tell of a new leader unasked. | 4.1 to 3.7 s after a partition |
 | A search's rounds after 0.8 s are never free. A burst of misdirected packets gets one answer. | Both peak just after a squeeze. | The first showed none. The second took lookups and probes from 61 to 53 a second. |
 | Gossip's news has a budget for the whole node. | Each visit had a burst of its own. | None in the simulator. On real nodes the peak fell from 4,900 messages a second to 2,900, with all other changes on. |
-| Up to 16 watchers get their plan at once, and a subscription's question is repeated ever more seldom. | Scattered watchers filled the network, so their counts were never complete. | The plan alone showed none: 17 s with it and 14 s without, one run each. With both it was 11 s. |
+| Up to 16 watchers get their plan at once, and a subscription's question is repeated ever more seldom. | Scattered watchers filled the network, so their counts were never complete. | The plan alone showed none: 17 s with it and 14 s without, one run each. With both it was 11 s. The rarer questions were then taken out again, since they sent a subscriber of a lost leader elsewhere a second later than its test allows. The figures below still include them. |
 | A node of a large cluster greets one seed in 10 ms for each node, and an isolated one dials no fellow. | 800 isolated nodes would greet their seeds 2,400 times a second. | At most 110 greetings a second among 200 nodes. No run had 800. |
 | A detour is taken 100 ms after its echo, and calls are sent again only if a link or a detour may have lost them. | A slow leader answers on both ways at once. | A script shows no detour and no copy. It was not measured on real nodes. |
 | A turn reads packets for 10 ms. | See [`backlog.rs`](../../crates/node/src/worker/backlog.rs). | Only unit tests show it. The simulator's turns have no such slice. |

@@ -513,9 +513,8 @@ impl Topic {
         // A repeated question keeps its token, or a shard that is slower than the repeats would never be heard.
         let is_repeat = self.asked.is_some();
         let watch = Watch { token: *self.asked.get_or_insert(watch.token), ..watch };
-        // Answers that are only late must not bring more questions than the renewals would.
-        let waited = uplink.now() - *self.unanswered_since.get_or_insert(uplink.now());
-        self.ask_at = uplink.now() + (waited * 3).clamp(ASK_AGAIN_AFTER, RENEW_EVERY);
+        self.ask_at = uplink.now() + ASK_AGAIN_AFTER;
+        self.unanswered_since.get_or_insert(uplink.now());
         for subscriber in self.subscribers.iter_mut().filter(|_| !is_repeat) {
             if let Cursor::Starting { asked, .. } = &mut subscriber.cursor {
                 *asked = true;
