@@ -894,3 +894,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A second reading of the last fixes and judges](runs/2027-01-10-a-second-reading-of-the-last-fixes.md)
 - [What ending the wrong answers cost](runs/2027-01-10-what-ending-the-wrong-answers-cost.md)
 - [A second reading of the rewrites' tests, and of four fixes](runs/2027-01-10-a-second-reading-of-the-rewrites-tests.md): which tests were loosened, and a clock that is set right while packets are late.
+- [The cheaper event against the last release](runs/2027-01-10-the-cheaper-event-against-the-last-release.md): the peak is carried, at 1.36 times less CPU for an event; every mark that was measured is missed.
