@@ -887,6 +887,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Where the time goes](runs/2027-01-10-where-the-time-goes.md): the whole evening on twelve machines, by phase, beside the limit.
 - [The world after the cheaper path](runs/2027-01-10-the-world-after-the-cheaper-path.md): the whole peak on 24 cores, and why a nearly full cluster waits.
 - [800 nodes, after the cures of the storm](runs/2027-01-10-800-nodes-after-the-cures.md): the cluster stays up; a steadier balancer takes its moves from 27,000 to 900.
+- [Records of clients, after the rewrites](runs/2027-01-10-records-after-the-rewrites.md): what CI and the records found when the rewrites first ran together.
 - [A second reading of the judge's excuses, and of tests that others changed](runs/2027-01-10-a-second-reading-of-judges-and-changed-tests.md)
 - [A second reading of the fixes to restores, feeds and disks](runs/2027-01-10-a-second-reading-of-restores-and-disks.md)
 - [A second reading of the fixes of letters, types and callers](runs/2027-01-10-second-reading-of-letters-types-and-callers.md)
