@@ -39,4 +39,4 @@ A term's first record vouched only for its leader, and the record that corrected
 
 ## What was checked
 The field checks for these kinds pass, one run each with debug programs, and without their controls. With twice the disk the fullest is at 60%. 95 nodes have 95 shards after a second rise, and a shrunk cluster of five has five.
-A core has 2.0 to 5.4 replicas among machines of two sizes. `record_tides`, the checked run from 5 nodes to 50 and back, is written and has never been run.
+A core has 2.0 to 5.4 replicas among machines of two sizes. `record_tides`, the checked run from 5 nodes to 50 and back, has [run once](../runs/2027-01-10-records-after-the-rewrites.md), and kept every promise that it judges. The chart does not announce absences, for the reason given there.
