@@ -13,7 +13,8 @@ class ChosenBuilds(CommandedCluster):
         )
 
     def deploy(self, build):
-        """Asks `loom check-build`, and rolls the build out if that passes it. Returns whether it did, and keeps its words in `said`."""
+        """Asks `loom check-build`, and rolls the build out if that passes it. Returns whether it did, and keeps its
+        words in `said`."""
         running, os.environ["RETIRED_BUILD"] = os.environ["RETIRED_BUILD"], build
         code, self.said = self.command("check-build", self.program)
         if code != 0:

@@ -1,4 +1,5 @@
-"""Clients that `record_clients` lacks: of HTTP with ids, of HTTP whose tokens end while they wait, and subscribers that come and go."""
+"""Clients that `record_clients` lacks: of HTTP with ids, of HTTP whose tokens end while they wait, and subscribers that
+come and go."""
 
 import asyncio
 import collections

@@ -26,7 +26,8 @@ class WatchedTown(World):
         super().__exit__(*error)
 
     def _subscribe(self, node, place, wanted, confirmed):
-        """Subscribes to a third of the players, a frame at a time, and otherwise only reads. It does so again if it is disconnected."""
+        """Subscribes to a third of the players, a frame at a time, and otherwise only reads. It does so again if it is
+        disconnected."""
         end_with_parent()
         while True:
             with contextlib.suppress(OSError), Socket(self, node, self.server, "json", timeout=300) as server:
@@ -43,7 +44,8 @@ class WatchedTown(World):
             time.sleep(1)
 
     def fill(self):
-        """Adds `LEAST` watched players, and on a fast machine more, until the town's lane is `BUSY`. No player does anything."""
+        """Adds `LEAST` watched players, and on a fast machine more, until the town's lane is `BUSY`. No player does
+        anything."""
         self.town, self.shop = self.make("town"), self.make("shop")
         for first in range(0, MOST, IN_A_STEP):
             self.do(self.town, "make_many", {"first": first, "count": IN_A_STEP, "with_bags": False, "bag": None})

@@ -1,4 +1,8 @@
-"""Random programs for "scripted_tree", and what the documents say that they do. A program is written while the model runs it."""
+"""Random programs for "scripted_tree", and what the documents say that they do. A program is written while the model
+runs it."""
+
+# Each closure is called within the turn of the loop that made it.
+# ruff: noqa: B023
 
 import collections
 import json
@@ -14,15 +18,15 @@ FILLS = [5, 40, 300]
 ANY = "any"
 
 
-class Failed(Exception):
+class FailedError(Exception):
     """A method has returned an error."""
 
 
-class Rejected(Exception):
+class RejectedError(Exception):
     """The whole event ends, with one of these codes."""
 
 
-class Ambiguous(Exception):
+class AmbiguousError(Exception):
     """The documents allow several outcomes."""
 
 
@@ -134,8 +138,13 @@ class Model:
                 inner.first = attach
                 return Op("Owned", to, True, inner)
         target = pick.choice(below) if below and pick.random() < 0.9 else self.address()
-        items = lambda: [self.draft(ops) for _ in range(pick.randint(1, 3))]
-        hero_at = lambda: f"{pick.choice(self.nodes(self.top))}/hero:{hero}"
+
+        def items():
+            return [self.draft(ops) for _ in range(pick.randint(1, 3))]
+
+        def hero_at():
+            return f"{pick.choice(self.nodes(self.top))}/hero:{hero}"
+
         if not path:
             choices = [
                 ("Owned", 8, lambda: (target, pick.random() < 0.5, self.draft(ops))),
@@ -144,13 +153,21 @@ class Model:
                 ("AtOnce", deep, lambda: (items(),)),
             ]
         else:
-            maybe = lambda: pick.choice([None, None, *KEYS])
+
+            def maybe():
+                return pick.choice([None, None, *KEYS])
+
             own_hero = pick.choice(self.children(path, "hero") or [None])
-            elsewhere = lambda gone: pick.choice([it for it in self.nodes(self.top) if not within(it, gone)])
-            walk = lambda: [
-                (Draft(pick.randint(0, 2), 4, ops.mood), pick.random() < 0.4, pick.choice([0, 0, 0, 1, 2]))
-                for _ in range(3)
-            ]
+
+            def elsewhere(gone):
+                return pick.choice([it for it in self.nodes(self.top) if not within(it, gone)])
+
+            def walk():
+                return [
+                    (Draft(pick.randint(0, 2), 4, ops.mood), pick.random() < 0.4, pick.choice([0, 0, 0, 1, 2]))
+                    for _ in range(3)
+                ]
+
             choices = [
                 ("Set", 1, lambda: (value,)),
                 ("Take", 0.3, tuple),
@@ -200,7 +217,10 @@ class Model:
                 ("Farewell", 0.4, lambda: (self.rehearse(path, ops),)),
                 ("Panic", 0.01, tuple),
             ]
-        is_barred = lambda op: op in self.without or (ops.mood or "").startswith("!") and op.startswith("Detach")
+
+        def is_barred(op):
+            return op in self.without or (ops.mood or "").startswith("!") and op.startswith("Detach")
+
         choices = [it for it in choices if not is_barred(it[0])]
         weights = [weight * self.weights.setdefault(op, pick.choice([0.2, 1, 1, 3])) for op, weight, _ in choices]
         op, _, arguments = pick.choices(choices, weights)[0]
@@ -213,7 +233,7 @@ class Model:
         before, program = pickle.dumps(self.s), Draft(3, 3, "!quiet" if "quiet" in (ops.mood or "") else "!")
         try:
             self.follow(path, program, [], ([], []))
-        except (Failed, Rejected, Ambiguous):
+        except (FailedError, RejectedError, AmbiguousError):
             pass
         self.s = pickle.loads(before)
         return self.finished(program)
@@ -243,7 +263,7 @@ class Model:
     def enter(self, path):
         context = self.s["at"].get(path)
         if context is None:
-            raise Rejected("no_such_context", "handler_failed")
+            raise RejectedError("no_such_context", "handler_failed")
         if context["version"] < self.version:
             context["version"] = self.version
             self.s["facts"].append((path, context["tag"], -2))
@@ -253,7 +273,7 @@ class Model:
     def quietly(self, path, ops):
         try:
             self.follow(path, ops, [], ([], []))
-        except Failed:
+        except FailedError:
             pass
 
     def call(self, path, gives, ops, trace, hand):
@@ -265,7 +285,7 @@ class Model:
         try:
             self.enter(path)
             self.follow(path, ops, more, own)
-        except Failed:
+        except FailedError:
             self.s = pickle.loads(before)
             return trace.append("failed")
         trace += more
@@ -274,7 +294,7 @@ class Model:
     def succeeds(self, path, ops, trace, hand):
         try:
             self.follow(path, ops, trace, hand)
-        except Failed:
+        except FailedError:
             return False
         return True
 
@@ -346,8 +366,13 @@ class Model:
     def follow(self, path, ops, trace, hand):
         for op, *a in self.each_op(path, ops, hand):
             me, seen, at = self.s["at"].get(path), None, self.s["at"]
-            child = lambda name: f"{path}/node:{name}" if f"{path}/node:{name}" in at else None
-            ranked = lambda: sorted(me["ranks"].items(), key=lambda it: (-it[1], it[0]))
+
+            def child(name):
+                return f"{path}/node:{name}" if f"{path}/node:{name}" in at else None
+
+            def ranked():
+                return sorted(me["ranks"].items(), key=lambda it: (-it[1], it[0]))
+
             match op:
                 case "Set":
                     seen, me["value"] = me["value"], a[0]
@@ -380,11 +405,14 @@ class Model:
                     )
                 case "Walk":
                     after, before, is_over = a[0], a[1], False
-                    rest = lambda: [
-                        it
-                        for it in sorted(self.s["at"][path]["map"].items())
-                        if not is_over and (after is None or it[0] > after) and (before is None or it[0] < before)
-                    ]
+
+                    def rest():
+                        return [
+                            it
+                            for it in sorted(self.s["at"][path]["map"].items())
+                            if not is_over and (after is None or it[0] > after) and (before is None or it[0] < before)
+                        ]
+
                     for between, is_back, skipped in a[2]:
                         self.follow(path, between, trace, hand)
                         entry = next(iter((rest()[::-1] if is_back else rest())[skipped:]), None)
@@ -474,7 +502,7 @@ class Model:
                     name = a[0].rpartition(":")[2]
                     if seen := name not in self.s["taken"]:
                         if a[0].rpartition("/")[0] not in at:
-                            raise Rejected("no_such_context", "handler_failed")
+                            raise RejectedError("no_such_context", "handler_failed")
                         self.s["taken"].add(name)
                         self.arrive(a[0], {"uid": self.fresh(), "tag": a[1], "log": [], "tenure": 0})
                 case "Named":
@@ -490,35 +518,43 @@ class Model:
                 case "OnUpgrade":
                     me["on_upgrade"] = a[0]
                 case "Fail":
-                    raise Failed
+                    raise FailedError
                 case _:
-                    raise Rejected("handler_failed")
+                    raise RejectedError("handler_failed")
             trace.append(seen)
 
     def settle(self):
         """Lets all happen that the event has set going. Returns the letters that were applied."""
-        where = lambda: {context["uid"]: path for path, context in self.s["at"].items()}
-        due = lambda: [
-            (it, name) for it in self.s["at"].values() for name, (ms, _) in it.get("timers", {}).items() if ms < HOUR_MS
-        ]
+
+        def where():
+            return {context["uid"]: path for path, context in self.s["at"].items()}
+
+        def due():
+            return [
+                (it, name)
+                for it in self.s["at"].values()
+                for name, (ms, _) in it.get("timers", {}).items()
+                if ms < HOUR_MS
+            ]
+
         while self.s["retirements"]:
             if len(set(self.s["retirements"])) > 1 or self.s["letters"] or self.s["tasks"] or due():
-                raise Ambiguous
+                raise AmbiguousError
             (uid, tenure), self.s["retirements"] = self.s["retirements"][0], []
             if uid in where() and self.s["at"][where()[uid]]["tenure"] == tenure:
                 self.enter(where()[uid].rpartition("/")[0] and where()[uid])
                 try:
                     self.delete(where()[uid])
-                except Rejected:
-                    raise Ambiguous from None
+                except RejectedError:
+                    raise AmbiguousError from None
                 if self.s["loose"]:
-                    raise Ambiguous
+                    raise AmbiguousError
         living, applied = {context["uid"]: context for context in self.s["at"].values()}, []
 
         def note(context, what, number):
             if context is not None:
                 if context.get("version", self.version) < self.version:
-                    raise Ambiguous
+                    raise AmbiguousError
                 context["log"].append((what, number))
 
         for letter in self.s["letters"]:
@@ -538,7 +574,8 @@ class Model:
         return applied
 
     def run(self, path, ops):
-        """The trace of an event, or the codes that it may be rejected with; and its letters. `path` is empty for the root."""
+        """The trace of an event, or the codes that it may be rejected with; and its letters. `path` is empty for the
+        root."""
         before, trace = pickle.dumps(self.s), []
         self.s["taken"] = {name for name in self.heroes if self.holder(name)}
         try:
@@ -546,14 +583,14 @@ class Model:
                 self.enter(path)
             self.follow(path, ops, trace, ([], []))
             if self.s["loose"]:
-                raise Rejected("handler_failed")
+                raise RejectedError("handler_failed")
             letters = self.settle()
             if max(it.count("/") for it in self.s["at"]) > self.most_depth + 1:
-                raise Ambiguous
+                raise AmbiguousError
             return json.loads(json.dumps(trace)), letters
-        except (Failed, Rejected, Ambiguous) as error:
+        except (FailedError, RejectedError, AmbiguousError) as error:
             self.s = pickle.loads(before)
-            if isinstance(error, Ambiguous):
+            if isinstance(error, AmbiguousError):
                 raise
             return set(error.args or ["failed"]), []
 
@@ -566,7 +603,7 @@ class Model:
             ops = Draft(pick.randint(1, 7), 0, mood or ("quiet" if pick.random() < 0.15 else None))
             try:
                 expected, letters = self.run(path, ops)
-            except Ambiguous:
+            except AmbiguousError:
                 continue
             if isinstance(expected, list) or pick.random() < 0.4:
                 return path, self.finished(ops), expected, letters

@@ -1,4 +1,5 @@
-"""`record_rig`, with a cluster that grows, shrinks and changes its cores amid the other faults, and with further faults."""
+"""`record_rig`, with a cluster that grows, shrinks and changes its cores amid the other faults, and with further
+faults."""
 
 import multiprocessing
 import os

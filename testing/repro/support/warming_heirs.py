@@ -45,6 +45,9 @@ def play(is_busy, take_away, read_ms=30, is_cached=True):
             began = time.monotonic()
             is_served = is_ok(cluster.call("/shelf:s0", "writes", node=leader + 1, limit=25, timeout=1))
             wait, terms = time.monotonic() - began, (cluster.terms() or terms) - terms
-    figure = f"at {rate:.0f} calls a second and {read_ms} ms a read, a call waited {'' if is_served else 'over '}{wait:.1f} s"
+    figure = (
+        f"at {rate:.0f} calls a second and {read_ms} ms a read, a "
+        f"call waited {'' if is_served else 'over '}{wait:.1f} s"
+    )
     figure += f", and {terms} terms began"
     return is_served and wait < 10 and not shelf.wrong, shelf.wrong or figure

@@ -7,13 +7,17 @@ from lab import Cluster, check, poll, require
 @check
 @marks.open_bug("author-1")
 def on_leave_in_another_module_runs(control):
-    """The manual says that "a context's methods may be in several modules". An inn has its `#[on_join]` and `#[on_leave]` methods in one that its main
-    block names in `with`. They are those of the manual's tavern: a guest gets a table, and gives it up. Four guests attend. Ada leaves,
-    Bob is dismissed, Cy's visit lapses, and Di's ends with the deletion of the inn. "Every join that commits is followed by exactly one
-    leave", so no table is left, and the feed has four partings. The control is a pub, which has the same methods in its main block."""
+    """The manual says that "a context's methods may be in several modules". An inn has its `#[on_join]` and
+    `#[on_leave]` methods in one that its main block names in `with`. They are those of the manual's tavern: a guest
+    gets a table, and gives it up. Four guests attend. Ada leaves, Bob is dismissed, Cy's visit lapses, and Di's ends
+    with the deletion of the inn. "Every join that commits is followed by exactly one leave", so no table is left, and
+    the feed has four partings. The control is a pub, which has the same methods in its main block."""
     tavern = "/pub:swan" if control else "/inn:swan"
     with Cluster("split_taverns", size=3, tolerate=1) as cluster:
-        attend = lambda guest: cluster.do(tavern, "loom.attend", {"table": 1}, token=cluster.token(guest))
+
+        def attend(guest):
+            return cluster.do(tavern, "loom.attend", {"table": 1}, token=cluster.token(guest))
+
         cluster.do("/", "open", {"name": "swan"})
         cluster.do(tavern, "loom.leave", attend("ada"), token=cluster.token("ada"))
         attend("bob")

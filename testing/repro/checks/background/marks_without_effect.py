@@ -9,10 +9,10 @@ from lab import Cluster, CommandedCluster, check, outcome, poll
 @check
 @marks.open_bug("mark-7")
 def rejected_follow_up_comes_back_with_an_omitted_argument(control):
-    """A gift is an `#[args]` struct whose list of items has `skip_serializing_if = "Vec::is_empty"`. Its receiver refuses it. The sender's
-    `#[on_rejected]` method takes the coins and the items, and "may take any of the follow-up's arguments". It must give the coins back,
-    though the gift has no items, and so for a second gift that has one. In the control both have one.
-    If such a method comes to be refused at the start, this check and its application can go."""
+    """A gift is an `#[args]` struct whose list of items has `skip_serializing_if = "Vec::is_empty"`. Its receiver
+    refuses it. The sender's `#[on_rejected]` method takes the coins and the items, and "may take any of the follow-up's
+    arguments". It must give the coins back, though the gift has no items, and so for a second gift that has one. In the
+    control both have one. If such a method comes to be refused at the start, this check and its application can go."""
     with CommandedCluster("returned_gifts", size=3, tolerate=1) as cluster:
         cluster.do("/", "found")
         cluster.do("/", "give", {"to": "/house:a", "coins": 30, "items": ["rose"] if control else []})
@@ -25,9 +25,9 @@ def rejected_follow_up_comes_back_with_an_omitted_argument(control):
 @check
 @marks.open_bug("mark-8")
 def second_on_join_method_is_asked(control):
-    """A tavern has an `#[on_join]` method that counts guests, and in its module of bans another, which refuses those who are banned.
-    Eve is banned, and must be refused. The control is an inn, which does both in one method. If a second such method comes to be
-    refused by the compiler or at the start, this check and its application can go."""
+    """A tavern has an `#[on_join]` method that counts guests, and in its module of bans another, which refuses those
+    who are banned. Eve is banned, and must be refused. The control is an inn, which does both in one method. If a
+    second such method comes to be refused by the compiler or at the start, this check and its application can go."""
     place = "/inn:a" if control else "/tavern:a"
     with Cluster("doubled_roles", size=3, tolerate=1) as cluster:
         cluster.do("/", "found")
@@ -39,9 +39,10 @@ def second_on_join_method_is_asked(control):
 @check
 @marks.open_bug("mark-9")
 def authors_timer_is_apart_from_a_visits(control):
-    """A guest of an inn may have himself woken, by a timer with a label of his choice, and may cancel that. Eve attends, cancels the timer
-    `loom.visit:` and her ticket, which she has never set, and vanishes. "Every join that commits is followed by exactly one leave", here
-    after a grace of 1 s. In the control the label lacks that beginning."""
+    """A guest of an inn may have himself woken, by a timer with a label of his choice, and may cancel that. Eve
+    attends, cancels the timer `loom.visit:` and her ticket, which she has never set, and vanishes. "Every join that
+    commits is followed by exactly one leave", here after a grace of 1 s. In the control the label lacks that
+    beginning."""
     with Cluster("labelled_alarms", size=3, tolerate=1) as cluster:
         eve, count = cluster.token("eve"), lambda name: cluster.http(0, "/v1/inspect?context=/")[1]["fields"][name]
         ticket = cluster.do("/", "loom.attend", token=eve)["visit"]

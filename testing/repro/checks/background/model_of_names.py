@@ -1,7 +1,11 @@
 """Accounts with unique names travel, are deleted and write to each other, amid moves, kills and pauses.
 
-A model runs the calls in stamp order, and must give every reply. Each letter must end once, in its order, and where it was
-meant to. In the end the directory must have each account's path and no other. The control has no moves and no faults."""
+A model runs the calls in stamp order, and must give every reply. Each letter must end once, in its order, and where it
+was meant to. In the end the directory must have each account's path and no other. The control has no moves and no
+faults."""
+
+# Each closure is called within the turn of the loop that made it.
+# ruff: noqa: B023
 
 import collections
 import multiprocessing
@@ -127,7 +131,7 @@ def play(cluster, seed, until, file, mix, clients):
     file.write_bytes(pickle.dumps((log, faults)))
 
 
-class Refused(Exception):
+class RefusedError(Exception):
     pass
 
 
@@ -139,7 +143,7 @@ class Model:
 
     def need(self, condition, code="missing"):
         if not condition:
-            raise Refused(code)
+            raise RefusedError(code)
 
     def address(self, name):
         return f"{self.accounts[name][0]}/account:{name}" if name in self.accounts else None
@@ -188,7 +192,10 @@ class Model:
             old, new = (f"{a[end]}/band:{a['name']}" for end in ("from", "to"))
             need(old in bands and a["to"] in bands and not f"{a['to']}/".startswith(f"{old}/"))
             need(new == old or new not in bands, "taken")
-            moved = lambda it: new + it[len(old) :] if f"{it}/".startswith(f"{old}/") else it
+
+            def moved(it):
+                return new + it[len(old) :] if f"{it}/".startswith(f"{old}/") else it
+
             self.bands, self.accounts = (
                 set(map(moved, bands)),
                 {name: (moved(at), id_) for name, (at, id_) in accounts.items()},
@@ -214,7 +221,7 @@ def replay(log):
     for entry in sorted(log, key=lambda entry: entry[0]):
         try:
             due = model.run(entry)
-        except Refused as refusal:
+        except RefusedError as refusal:
             due = str(refusal)
         if due != entry[1]:
             return model, f"{str(entry)[:900]} is not the model's {str(due)[:200]}, with {model.accounts}"
@@ -232,7 +239,10 @@ def judge_letters(model, dead, counts):
     last = {}
     for number, letter in model.letters.items():
         sender, receiver, holders = letter["sender"], letter["receiver"], model.holders[letter["name"]]
-        blame = lambda why: faults.append(f"{why}: {number} {ends[number]} {str(letter)[:700]}")
+
+        def blame(why):
+            return faults.append(f"{why}: {number} {ends[number]} {str(letter)[:700]}")
+
         if number % 10 == 1 and rung.pop((sender, number), 0) not in ((0, 1) if sender in model.deletions else (1,)):
             blame("its timer did not ring once")
         if len(ends[number]) != 1:
@@ -319,7 +329,9 @@ def storm(seconds, seed, faults=("moves", "kills", "pauses"), flags=(), cores=1,
                 cluster.start(node) if kind == "kills" else cluster.processes[node].send_signal(signal.SIGCONT)
                 cluster.await_health()
         [each.join() for each in [*players, *[mover] * ("moves" in faults)]]
-        logs, found = (sum(lists, []) for lists in zip(*(pickle.loads(file.read_bytes()) for file in files)))
+        logs, found = (
+            sum(lists, []) for lists in zip(*(pickle.loads(file.read_bytes()) for file in files), strict=False)
+        )
         model, wrong = replay(logs)
         found = [f"n{node} ended" for node in ended] + found[:3] + [wrong] * bool(wrong)
 
@@ -339,7 +351,10 @@ def storm(seconds, seed, faults=("moves", "kills", "pauses"), flags=(), cores=1,
         lines = [line for node in cluster.nodes for line in cluster.log(node).splitlines()]
         found += [line for line in lines if "panicked at" in line or "ERROR" in line][:3]
     longest = max(entry[6] - entry[5] for entry in logs)
-    figure = f"{len(logs)} calls, {len(model.deletions)} deletions, letters {dict(ends)}, {dict(counts)}, longest wait {longest:.1f} s"
+    figure = (
+        f"{len(logs)} calls, {len(model.deletions)} deletions, letters "
+        f"{dict(ends)}, {dict(counts)}, longest wait {longest:.1f} s"
+    )
     return not found, "\n".join([figure, *found])
 
 

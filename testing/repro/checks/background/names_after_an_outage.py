@@ -1,4 +1,5 @@
-"""`cx.named` while the directory of names has been kept from hearing of a change of owner. With `apps/record_world.rs`."""
+"""`cx.named` while the directory of names has been kept from hearing of a change of owner. With
+`apps/record_world.rs`."""
 
 import json
 import signal

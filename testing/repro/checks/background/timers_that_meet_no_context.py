@@ -9,9 +9,10 @@ from lab import Cluster, check, poll
 @check
 @marks.open_bug("author-12")
 def timer_that_meets_a_missing_context_is_not_lost(control):
-    """A timer ends a season: it pays a prize, and makes a boss by `cx.create_unique` in a lair that has been deleted meanwhile. Loom rejects
-    that event, and the handler can't go on. The application has refused nothing, and "a timer whose handler fails is not lost". So the
-    prize must be paid, or the timer be a dead letter. In the control the handler looks for the lair first, and panics."""
+    """A timer ends a season: it pays a prize, and makes a boss by `cx.create_unique` in a lair that has been deleted
+    meanwhile. Loom rejects that event, and the handler can't go on. The application has refused nothing, and "a timer
+    whose handler fails is not lost". So the prize must be paid, or the timer be a dead letter. In the control the
+    handler looks for the lair first, and panics."""
     with Cluster("season_ends", size=3, tolerate=1) as cluster:
         cluster.do("/", "begin_season", {"lair": "/lair:pit", "looks_first": control})
         cluster.do("/", "raze", {"lair": "pit"})

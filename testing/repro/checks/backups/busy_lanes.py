@@ -13,14 +13,15 @@ ENTRIES, AT_ONCE = 6_000_000, 100_000
 @marks.slow
 @marks.open_bug("size-2")
 def backup_of_a_large_context_on_busy_lanes(control):
-    """A world of 100 MB can be backed up while each lane is busy with two clients, who make one short call at a time (P107).
+    """A world of 100 MB can be backed up while each lane is busy with two clients, who make one short call at a time
+    (P107).
 
     1. Three nodes have a core each. One context gets 6,000,000 small entries, which is within `STATE_BYTES`.
-    2. Two clients at each node make calls that compute for a few milliseconds, in other contexts. They write next to nothing.
+    2. Two clients at each node make calls that compute for a few milliseconds, in other contexts. They write next to
+       nothing.
     3. `loom backup` must succeed. It has 150 s, and takes some seconds on the idle cluster.
 
-    In the control the same entries are in 60 contexts.
-    """
+    In the control the same entries are in 60 contexts."""
     with PinnedWorld() as world:
         halls = [world.make_at(f"hall{node}", node) for node in world.nodes]
         for hall in halls:

@@ -18,7 +18,8 @@ const connect = async () => (await import(library)).Client.connect(options);
 const clients = [await connect()];
 while (clients.length <= sessions) clients.push(isApart ? await connect() : clients[0]);
 const [began, waits] = [performance.now(), []];
-const timed = (call) => call.then(() => "ok", (error) => error.code).then((end) => [end, (performance.now() - began) / 1000]);
+const timed = (call) => call.then(() => "ok", (error) => error.code)
+  .then((end) => [end, (performance.now() - began) / 1000]);
 for (let who = 1; who <= sessions; who++) {
   const session = clients[who].session().withDeadline(1000);
   for (let n = 0; n < calls; n++) waits.push(timed(session.call("/zone:hot", "toil", { who: `p${who}`, n, micros })));
@@ -34,11 +35,11 @@ process.stdout.write(JSON.stringify(ends), () => process.exit());
 @marks.timed
 @marks.open_bug("client-5")
 def burst_outlasts_its_deadlines(control):
-    """100 sessions of one TypeScript client make 200 calls each, of 20 ms and with a deadline of 1 s, at one zone. Another
-    session calls a quiet zone. Each call must end within its deadline and 10 s, and two more are allowed (P60, P63).
+    """100 sessions of one TypeScript client make 200 calls each, of 20 ms and with a deadline of 1 s, at one zone.
+    Another session calls a quiet zone. Each call must end within its deadline and 10 s, and two more are allowed (P60,
+    P63).
 
-    In the control each session has a client of its own.
-    """
+    In the control each session has a client of its own."""
     languages("typescript")
     with cluster_of() as cluster:
         for zone in ("hot", "quiet"):
@@ -62,11 +63,10 @@ def burst_outlasts_its_deadlines(control):
 @marks.timed
 @marks.open_bug("client-5")
 def burst_is_left_unread(control):
-    """The same calls without a library. All are written at once, right after `hello`, and nothing follows. Each must have
-    an outcome or `"taken":false` within 10 s, and two more are allowed (P60).
+    """The same calls without a library. All are written at once, right after `hello`, and nothing follows. Each must
+    have an outcome or `"taken":false` within 10 s, and two more are allowed (P60).
 
-    In the control each client has a connection of its own.
-    """
+    In the control each client has a connection of its own."""
     with cluster_of() as cluster, contextlib.ExitStack() as stack:
         cluster.do("/", "open", {"zone": "hot"})
         count = SESSIONS if control else 1

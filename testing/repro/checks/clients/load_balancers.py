@@ -12,12 +12,11 @@ from support.balanced_clients import CUT_OFF, ZONE, players_at_one_node, verdict
 @marks.slow
 @marks.open_bug("client-1")
 def balancer_calls_stay_at_a_cut_off_node(control):
-    """Five nodes with `--public-address none` stand behind HAProxy, which sends each connection to the node with the fewest.
-    Each library has that one address, and is connected to the node with the fewest. That node is cut off from the others.
-    Each client then makes one call to a context on a sound node, which must have its outcome within 10 s.
+    """Five nodes with `--public-address none` stand behind HAProxy, which sends each connection to the node with the
+    fewest. Each library has that one address, and is connected to the node with the fewest. That node is cut off from
+    the others. Each client then makes one call to a context on a sound node, which must have its outcome within 10 s.
 
-    In the control the clients' node has the most connections, so that their second dials lead elsewhere.
-    """
+    In the control the clients' node has the most connections, so that their second dials lead elsewhere."""
     with players_at_one_node(control) as (cluster, clients, log):
         step = {"to": ZONE, "event": "step", "args": {"who": "ada", "n": 1}}
         for language, client in clients.items():

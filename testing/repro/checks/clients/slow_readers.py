@@ -35,12 +35,11 @@ process.stdout.write(JSON.stringify([read, gap, (performance.now() - began) / 10
 @marks.timed
 @marks.open_bug("client-7")
 def slow_reader_is_unsubscribed_into_a_gap(control):
-    """A zone emits 10,000 outputs at once, and then 40 a second. Its only subscriber, in TypeScript, takes 10 ms for each
-    during 38 s, and then reads as fast as it can. It has kept reading, and was never two minutes or 66,560 outputs behind,
-    so it must get no gap (P73, N121).
+    """A zone emits 10,000 outputs at once, and then 40 a second. Its only subscriber, in TypeScript, takes 10 ms for
+    each during 38 s, and then reads as fast as it can. It has kept reading, and was never two minutes or 66,560 outputs
+    behind, so it must get no gap (P73, N121).
 
-    In the control the zone has a second subscriber, which is quick.
-    """
+    In the control the zone has a second subscriber, which is quick."""
     languages("typescript")
     with cluster_of() as cluster:
         cluster.do("/", "open", {"zone": "a"})

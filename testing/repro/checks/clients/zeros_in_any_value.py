@@ -8,11 +8,11 @@ from support.attending_drivers import Client, languages, told
 @check
 @marks.open_bug("client-4")
 def zero_of_typescript_is_no_integer_in_a_raw(control):
-    """A TypeScript client sends `-0` within a `loom::Raw`, which an event stores and a query reads as an untagged enum with an
-    integer, and within a `serde_json::Value`, whose handler takes it `as_i64`. `-0` is promised to be 0 as an integer.
+    """A TypeScript client sends `-0` within a `loom::Raw`, which an event stores and a query reads as an untagged enum
+    with an integer, and within a `serde_json::Value`, whose handler takes it `as_i64`. `-0` is promised to be 0 as an
+    integer.
 
-    In the control it sends 0.
-    """
+    In the control it sends 0."""
     languages("typescript")
     zero = 0 if control else -0.0
     with CommandedCluster("raw_prices", 1, 0) as cluster, Client("typescript", cluster) as client:

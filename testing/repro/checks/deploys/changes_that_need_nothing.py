@@ -18,9 +18,10 @@ def move_root(cluster, node):
 @check
 @marks.open_bug("mark-5")
 def struct_that_denies_unknown_members_can_gain_one(control):
-    """A bag has `deny_unknown_fields`, and the next build adds a member with a default. One node has that build, and writes the bag.
-    The hero then moves to an old node, whose `update` uses only the coins. "Additions roll out one node at a time with no failed event",
-    so the call commits, or waits for the new build. The control is a sack without that option."""
+    """A bag has `deny_unknown_fields`, and the next build adds a member with a default. One node has that build, and
+    writes the bag. The hero then moves to an old node, whose `update` uses only the coins. "Additions roll out one node
+    at a time with no failed event", so the call commits, or waits for the new build. The control is a sack without that
+    option."""
     with ChosenBuilds("widened_builds", "coins_alone") as cluster:
         os.environ["RETIRED_BUILD"] = "coins_and_gems"
         cluster.stop(2)
@@ -39,8 +40,9 @@ def struct_that_denies_unknown_members_can_gain_one(control):
 @check
 @marks.open_bug("mark-10")
 def unit_struct_stays_in_an_option(control):
-    """A hero has a pass, which is a unit struct. The next build makes that value an `Option`, for which the manual asks "Nothing".
-    Either the build is refused, or he still has it. The control is his badge, a struct with braces and no members."""
+    """A hero has a pass, which is a unit struct. The next build makes that value an `Option`, for which the manual asks
+    "Nothing". Either the build is refused, or he still has it. The control is his badge, a struct with braces and no
+    members."""
     with ChosenBuilds("widened_builds", "always_held") as cluster:
         cluster.do("/", "grant", {"town": "bree"})
         if not cluster.deploy("maybe_held"):
@@ -52,8 +54,8 @@ def unit_struct_stays_in_an_option(control):
 @check
 @marks.open_bug("mark-11")
 def variant_with_a_doc_comment_can_be_added_to_keys(control):
-    """A pouch is a `BTreeMap<Gem, u32>`. The next build adds a variant, for which the manual asks "Nothing", so it must be let in.
-    That variant has a doc comment, and in the control it has none."""
+    """A pouch is a `BTreeMap<Gem, u32>`. The next build adds a variant, for which the manual asks "Nothing", so it must
+    be let in. That variant has a doc comment, and in the control it has none."""
     with ChosenBuilds("widened_builds", "opals") as cluster:
         cluster.do("/", "find", {"gem": "Opal"})
         if not cluster.deploy("opals_and_jade" if control else "opals_and_described_jade"):

@@ -1,4 +1,5 @@
-"""The last step of the chart's installation, `helm upgrade --set-string cluster=ID`, which replaces one pod at a time."""
+"""The last step of the chart's installation, `helm upgrade --set-string cluster=ID`, which replaces one pod at a
+time."""
 
 import shutil
 import signal
@@ -34,4 +35,4 @@ def chart_update_that_gives_the_id_stalls(control):
             shutil.rmtree(cluster.folder / f"witness{node}")
             cluster.settings[node]["flags"] = ["--cluster", cluster_id]
             cluster.start(node)
-        return max(stops) < DRAIN_S - 5, "the two pods took %.1f and %.1f s to stop" % tuple(stops)
+        return max(stops) < DRAIN_S - 5, "the two pods took {:.1f} and {:.1f} s to stop".format(*tuple(stops))

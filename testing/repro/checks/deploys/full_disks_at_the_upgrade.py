@@ -1,4 +1,5 @@
-"""The upgrade from 7a0581c4 on disks that are full. `$PREVIOUS_PROGRAMS` has that commit's `record_world` and `loom`."""
+"""The upgrade from 7a0581c4 on disks that are full. `$PREVIOUS_PROGRAMS` has that commit's `record_world` and
+`loom`."""
 
 import os
 

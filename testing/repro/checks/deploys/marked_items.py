@@ -1,4 +1,5 @@
-"""A rollout of one new member, under calls that go straight and values that are read directly. See `apps/marked_items.rs`."""
+"""A rollout of one new member, under calls that go straight and values that are read directly. See
+`apps/marked_items.rs`."""
 
 import collections
 import contextlib

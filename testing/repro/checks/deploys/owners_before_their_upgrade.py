@@ -9,9 +9,10 @@ REGION = "/region:eu"
 @check
 @marks.open_bug("author-4")
 def owner_is_upgraded_before_it_gains_a_unique_child(control):
-    """Three players sign up in a region, by `cx.create_unique`. The next build counts sign-ups: the region's `#[upgrade]` counts the
-    accounts that it has, and `sign_up` adds one. After the rollout `loom inspect`, which "shows a context as it will be after its
-    upgrade", gives 3. A fourth player signs up, and the count must then be 4. In the control a query has upgraded the region before."""
+    """Three players sign up in a region, by `cx.create_unique`. The next build counts sign-ups: the region's
+    `#[upgrade]` counts the accounts that it has, and `sign_up` adds one. After the rollout `loom inspect`, which "shows
+    a context as it will be after its upgrade", gives 3. A fourth player signs up, and the count must then be 4. In the
+    control a query has upgraded the region before."""
     build = {"COUNTED_BUILD": "earlier"}
     with Cluster("counted_accounts", size=3, tolerate=1, environment=lambda *_: build) as cluster:
         cluster.do("/", "found", {"region": "eu"})

@@ -1,4 +1,5 @@
-"""A file system that reports no size, as some of FUSE do. It is a tmpfs, in a mount namespace that ends with the check."""
+"""A file system that reports no size, as some of FUSE do. It is a tmpfs, in a mount namespace that ends with the
+check."""
 
 import base64
 import ctypes
@@ -36,8 +37,8 @@ class Mounted(Cluster):
 @marks.needs_root
 @marks.open_bug("field-10")
 def disk_budget_is_ignored_without_a_size(control):
-    """The budget is "at most `--disk-mib`". A node with 64 is sent values of 500 KB until it refuses one, or has 100 MB.
-    Its files must stay within the budget. In the control the file system reports 2 GiB."""
+    """The budget is "at most `--disk-mib`". A node with 64 is sent values of 500 KB until it refuses one, or has 100
+    MB. Its files must stay within the budget. In the control the file system reports 2 GiB."""
     with Mounted("2g" if control else "0") as cluster:
         cluster.do("/", "open", {"town": "t"})
         for key in range(200):

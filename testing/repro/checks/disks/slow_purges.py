@@ -1,4 +1,5 @@
-"""A log that outgrows its part of the disk while a purge copies a quiet shard's entries, with one flush for each 128 KiB."""
+"""A log that outgrows its part of the disk while a purge copies a quiet shard's entries, with one flush for each 128
+KiB."""
 
 import re
 
@@ -14,9 +15,10 @@ SECONDS, DISK_MIB = 45, 768
 @marks.slow
 @marks.open_bug("limit-1")
 def disk_slow_purge_fills_the_log(control):
-    """Five nodes have 768 MiB of disk and one region each, and their flushes take 25 ms. Two regions have 45,000 events/s, and
-    three have 8,000. No node may take its disk for full while over a third of its budget is free (P13, and `--disk-mib` in
-    the manual), and all answers must be right. In the control the five regions share the same load evenly. It needs eight cores."""
+    """Five nodes have 768 MiB of disk and one region each, and their flushes take 25 ms. Two regions have 45,000
+    events/s, and three have 8,000. No node may take its disk for full while over a third of its budget is free (P13,
+    and `--disk-mib` in the manual), and all answers must be right. In the control the five regions share the same load
+    evenly. It needs eight cores."""
     rates = [22_800] * 5 if control else [45_000, 45_000, 8000, 8000, 8000]
     streams = (stream(f"region {it}", f"/region:{it}", [[0, rate // 4], [3, rate]]) for it, rate in enumerate(rates))
     with PacedRig(5, ["--disk-mib", str(DISK_MIB), "--no-balancing"]) as rig:

@@ -14,9 +14,9 @@ SECONDS, RATE, JUDGED = 80, 370_000, 15
 @marks.slow
 @marks.open_bug("limit-5")
 def overload_outlasts_its_cause(control):
-    """Six nodes with a core and 1 GiB of disk each carry 370,000 events/s, and flushes take 7 ms. From second 10 a festival
-    adds up to 80,000, and from second 20 flushes take 25 ms. Both end at second 30. From second 65 on the p99 may be over
-    a second in at most five seconds of 15 (P65). The control has neither the festival nor the slow spell.
+    """Six nodes with a core and 1 GiB of disk each carry 370,000 events/s, and flushes take 7 ms. From second 10 a
+    festival adds up to 80,000, and from second 20 flushes take 25 ms. Both end at second 30. From second 65 on the p99
+    may be over a second in at most five seconds of 15 (P65). The control has neither the festival nor the slow spell.
     It needs eight cores, and a rate at which the control's lanes are about 60% busy."""
     scenario = world(SECONDS, 18, 120_000) + stream("play", "/", [[0, RATE // 4], [3, RATE]])
     if not control:

@@ -51,7 +51,7 @@ def every_context_is_found_after_retirements(control):
                 visit([node])
                 moves += move(15)
             wanted = 3 * cluster.settings[0]["cores"]
-            poll(lambda: visit([draw.randrange(3)]) or shards() == wanted, 30)
+            poll(lambda wanted=wanted: visit([draw.randrange(3)]) or shards() == wanted, 30)
             retired += max(0, most - shards())
             moves += move(60)
             visit(cluster.nodes)
@@ -79,7 +79,7 @@ def retire(cluster, draw, control):
             cluster.start(node)
             cluster.await_health()
         if turn == 0:
-            poll(lambda: len(cluster.status(0).get("shards", [])) == cores * len(cluster.nodes), 30)
+            poll(lambda cores=cores: len(cluster.status(0).get("shards", [])) == cores * len(cluster.nodes), 30)
             scatter(cluster, draw, rooms, guests, 1200)
     require(poll(lambda: len(cluster.status(0).get("shards", [])) == len(cluster.nodes), 90), "no shards retired")
     return guests
@@ -90,9 +90,9 @@ def retire(cluster, draw, control):
 @marks.open_bug("lead-10")
 def healthy_shards_serve_without_the_root_after_retirements(control):
     """P40. Rooms and their guests move at random among 18 shards of six nodes. Twelve of those retire, since the nodes
-    restart with fewer cores. One node restarts again, and so knows no routes. The root shard then loses two of its three
-    replicas. Every guest whose own shard and whose room's have a quorum must answer at every node.
-    In the control no shard has retired."""
+    restart with fewer cores. One node restarts again, and so knows no routes. The root shard then loses two of its
+    three replicas. Every guest whose own shard and whose room's have a quorum must answer at every node. In the control
+    no shard has retired."""
     draw = random.Random(seed_of_run())
     with World("careless_hosts", 6, 1, ["--disk-mib", "2048", "--no-balancing"], memory_mib=512) as cluster:
         guests = retire(cluster, draw, control)

@@ -62,15 +62,19 @@ def written_mb(cluster):
 @marks.slow
 @marks.open_bug("shrink-2")
 def a_shard_with_nearly_half_a_disk_retires(control):
-    """N353, N365. One of six idle nodes has a subtree of 1 MB contexts that fills 43% of a disk, so the disks are half free, as the
-    manual asks. That node is drained and destroyed. Its shard must retire, which takes 20 s. In the control it fills 10%."""
+    """N353, N365. One of six idle nodes has a subtree of 1 MB contexts that fills 43% of a disk, so the disks are half
+    free, as the manual asks. That node is drained and destroyed. Its shard must retire, which takes 20 s. In the
+    control it fills 10%."""
     with shelves(6, 256) as cluster:
         home = fill_a_shelf(cluster, 30 if control else 125)
         destroy(cluster, home)
         full, written = max(percent_full(cluster).values()), written_mb(cluster)
         has_retired = poll(lambda: len(status(cluster)["shards"]) == 5, 100, 0.5)
         retiring = sum(shard["retiring"] for shard in status(cluster)["shards"])
-        figure = f"disks {full}% full before and {max(percent_full(cluster).values())}% after, {retiring} shards still retiring"
+        figure = (
+            f"disks {full}% full before and {max(percent_full(cluster).values())}% "
+            f"after, {retiring} shards still retiring"
+        )
         return bool(has_retired), f"{figure}, {written_mb(cluster) - written} MB written and sent by idle nodes"
 
 
@@ -78,8 +82,9 @@ def a_shard_with_nearly_half_a_disk_retires(control):
 @marks.slow
 @marks.open_bug("shrink-1")
 def new_machines_relieve_the_disks_of_a_shard_whose_node_was_lost(control):
-    """N360. Five disks are 80% full of one subtree of 1 MB contexts. The subtree's node dies, and is declared lost. Twenty seconds
-    later it is back, and five empty machines join. Every disk must come under 65%. In the control no node dies."""
+    """N360. Five disks are 80% full of one subtree of 1 MB contexts. The subtree's node dies, and is declared lost.
+    Twenty seconds later it is back, and five empty machines join. Every disk must come under 65%. In the control no
+    node dies."""
     with shelves(5, 128) as cluster:
         home = fill_a_shelf(cluster, 116)
         before = percent_full(cluster)
@@ -105,8 +110,9 @@ def new_machines_relieve_the_disks_of_a_shard_whose_node_was_lost(control):
 @marks.slow
 @marks.open_bug("shrink-4")
 def a_machine_with_a_smaller_disk_is_put_to_use(control):
-    """N352, N357. A node dies whose shard has 68 MiB, in a subtree that is kept apart. 13 s later a machine with room for 78 MiB
-    joins. It must come to lead a shard, so that a small context can be moved there. In the control its disk is like the others'."""
+    """N352, N357. A node dies whose shard has 68 MiB, in a subtree that is kept apart. 13 s later a machine with room
+    for 78 MiB joins. It must come to lead a shard, so that a small context can be moved there. In the control its disk
+    is like the others'."""
     with shelves(6, 512) as cluster:
         home = fill_a_shelf(cluster, 95, "apart")
         cluster.do("/", "open", {"shelf": "small"})
@@ -131,8 +137,9 @@ def a_machine_with_a_smaller_disk_is_put_to_use(control):
 @check
 @marks.open_bug("shrink-3")
 def five_machines_are_not_advised_to_shrink(control):
-    """N355. Five idle machines have all five replicas of every shard. One has one core, and four have two. `status` must not say
-    `could_shrink`. If it does, a node is drained and stopped, as an autoscaler would. In the control all have two cores."""
+    """N355. Five idle machines have all five replicas of every shard. One has one core, and four have two. `status`
+    must not say `could_shrink`. If it does, a node is drained and stopped, as an autoscaler would. In the control all
+    have two cores."""
     cluster = shelves(5, 512)
     for node in cluster.nodes:
         cluster.settings[node]["cores"] = 1 if node == 4 and not control else 2
@@ -149,9 +156,9 @@ def five_machines_are_not_advised_to_shrink(control):
 @marks.timed
 @marks.open_bug("shrink-5")
 def a_node_is_drained_while_another_is_away(control):
-    """N352, N362. One of seven idle nodes is stopped after `loom away`. A node that shares shards with it is then drained. Each
-    shard has a quorum without both, and free machines are there, so the drain must succeed. It is tried three times.
-    In the control no node is away."""
+    """N352, N362. One of seven idle nodes is stopped after `loom away`. A node that shares shards with it is then
+    drained. Each shard has a quorum without both, and free machines are there, so the drain must succeed. It is tried
+    three times. In the control no node is away."""
     with shelves(7, 512) as cluster:
         copies = status(cluster)["shards"][0]["copies"]
         away, drained = (int(name[1:]) for name in copies[-2:])
@@ -171,9 +178,9 @@ def a_node_is_drained_while_another_is_away(control):
 @marks.timed
 @marks.open_bug("shrink-6")
 def a_machine_that_dies_while_founding_leaves_nothing(control):
-    """N353, N365. A seventh machine, whose flushes take 0.4 s, is killed while `status` shows its shard as `founding`. 15 s later
-    it has no replica, so `loom forget` must take it. One of the shard's other members is then drained and stopped, and must be
-    forgotten too. In the control the machine is killed once its shard serves."""
+    """N353, N365. A seventh machine, whose flushes take 0.4 s, is killed while `status` shows its shard as `founding`.
+    15 s later it has no replica, so `loom forget` must take it. One of the shard's other members is then drained and
+    stopped, and must be forgotten too. In the control the machine is killed once its shard serves."""
 
     def variables(cluster, node):
         return cluster.slow_disk("fdatasync,fsync", cluster.folder / "slow", 400) if node == 6 else {}
@@ -210,9 +217,9 @@ def a_machine_that_dies_while_founding_leaves_nothing(control):
 @marks.timed
 @marks.open_bug("shrink-7")
 def a_new_machine_gets_only_the_replicas_that_fit(control):
-    """N357, N358. Five idle nodes of two cores have ten shards of 15 MiB. A machine with four cores and room for 78 MiB joins. For
-    20 s its disk must stay under 65% and must not be called full, and `tolerates` must not be under 2 for over 3 s in all.
-    In the control its disk is like the others'."""
+    """N357, N358. Five idle nodes of two cores have ten shards of 15 MiB. A machine with four cores and room for 78 MiB
+    joins. For 20 s its disk must stay under 65% and must not be called full, and `tolerates` must not be under 2 for
+    over 3 s in all. In the control its disk is like the others'."""
     cluster = shelves(5, 1024)
     for node in cluster.nodes:
         cluster.settings[node]["cores"] = 2

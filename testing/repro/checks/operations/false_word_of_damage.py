@@ -16,9 +16,9 @@ ALARM = "a shard's pages hold something that can't be read"
 @marks.slow
 @marks.open_bug("studio-3")
 def paused_leader_logs_no_damage(control):
-    """Guilds on four nodes keep sending letters to names that nobody has. The node that has the root, and so the directory
-    of names, is stopped for a second, again and again. No disk is touched, so no node may log that its pages can't be read.
-    In the control no node is stopped."""
+    """Guilds on four nodes keep sending letters to names that nobody has. The node that has the root, and so the
+    directory of names, is stopped for a second, again and again. No disk is touched, so no node may log that its pages
+    can't be read. In the control no node is stopped."""
     with Cluster("guild_post") as cluster:
         others = [node for node in cluster.nodes if node != cluster.where("/")]
         for node in others:

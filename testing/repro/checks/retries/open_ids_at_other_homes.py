@@ -20,7 +20,10 @@ def reused_id_at_another_home_while_the_first_is_open(control):
         for name in "ab":
             cluster.do("/", "open", {"name": name})
         cluster.pin("/stall:a/stall:annex", 1 - home)
-        call = lambda to, event: pool.submit(cluster.call, to, event, node=home, client="c", seq=1, at=now_ms())
+
+        def call(to, event):
+            return pool.submit(cluster.call, to, event, node=home, client="c", seq=1, at=now_ms())
+
         cluster.processes[1 - home].send_signal(signal.SIGSTOP)
         first = call("/stall:a", "deal_in_annex")
         time.sleep(0.3)

@@ -9,8 +9,8 @@ from support.many_bans import served_at_a_start, world_that_bans_eve
 @marks.slow
 @marks.open_bug("access-3")
 def unheard_ban_lets_outputs_through(control):
-    """A cluster has 10,000 bans, and Eve's is the latest. Seconds after it, n2 starts with an empty disk, up to ten times. Eve keeps
-    subscribing there to a room's outputs, and must get none. In the control n2 keeps its disk."""
+    """A cluster has 10,000 bans, and Eve's is the latest. Seconds after it, n2 starts with an empty disk, up to ten
+    times. Eve keeps subscribing there to a room's outputs, and must get none. In the control n2 keeps its disk."""
     with world_that_bans_eve() as cluster:
         token = cluster.token("eve")
 

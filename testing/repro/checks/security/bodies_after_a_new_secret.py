@@ -14,8 +14,9 @@ PAUSE_S = 10
 @check
 @marks.open_bug("access-4")
 def late_operator_passes_a_new_secret(control):
-    """Somebody with a leaked secret sends the head of `POST /v1/bans`, as an operator. The secret is replaced. Ten seconds after the node
-    has begun to refuse the old token, the body follows, and bans the real operator. In the control the head too is sent then."""
+    """Somebody with a leaked secret sends the head of `POST /v1/bans`, as an operator. The secret is replaced. Ten
+    seconds after the node has begun to refuse the old token, the body follows, and bans the real operator. In the
+    control the head too is sent then."""
     with world(size=1) as cluster:
         token = cluster.token("thief", "operator")
 

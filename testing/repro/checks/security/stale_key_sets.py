@@ -25,7 +25,9 @@ class Service:
         self.current = json.dumps({"keys": [key.jwk for key in keys]}).encode(), at
 
     @contextlib.contextmanager
-    def running(service):
+    def running(self):
+        service = self
+
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 is_stale = bool(service.stale)
@@ -52,12 +54,12 @@ class Service:
 @check
 @marks.open_bug("client-3")
 def stale_key_set_brings_a_withdrawn_key_back(control):
-    """A login service withdraws one of its two keys, and the node refuses that key's tokens. Another token of that key is then
-    presented, which has the node fetch the set. A cache answers that one fetch with the former set, whose `Last-Modified` and
-    `Age` show it to be older than the set in force. Every other fetch gets the present set. The token must never be taken.
+    """A login service withdraws one of its two keys, and the node refuses that key's tokens. Another token of that key
+    is then presented, which has the node fetch the set. A cache answers that one fetch with the former set, whose
+    `Last-Modified` and `Age` show it to be older than the set in force. Every other fetch gets the present set. The
+    token must never be taken.
 
-    In the control no answer is stale.
-    """
+    In the control no answer is stale."""
     with world(1) as cluster:
         withdrawn, sound = Key(cluster.folder, "withdrawn"), Key(cluster.folder, "sound")
         first, second = (withdrawn.token(iss=SERVICE, aud="town", sub=name) for name in ("ada", "bob"))
@@ -81,5 +83,6 @@ def stale_key_set_brings_a_withdrawn_key_back(control):
             return True, "the withdrawn key's token stayed refused"
         return (
             False,
-            f"the withdrawn key's token was taken as {taken[0][1]} from {taken[0][0]:.1f} s to {taken[-1][0]:.1f} s of 12",
+            f"the withdrawn key's token was taken as {taken[0][1]} "
+            f"from {taken[0][0]:.1f} s to {taken[-1][0]:.1f} s of 12",
         )

@@ -1,4 +1,5 @@
-"""P119: a player within its rate must not take a lane's time from others, in Loom's own code and with no handler involved."""
+"""P119: a player within its rate must not take a lane's time from others, in Loom's own code and with no handler
+involved."""
 
 import contextlib
 import time
@@ -16,9 +17,9 @@ KEYS_WITHIN_KEYS = b"\x81" * 8 + b'\xa1"' + b"\x01" * 8
 @marks.timed
 @marks.open_bug("access-1")
 def rate_small_calls_under_an_open_id(control):
-    """Once a second, a player sends n0 one frame. It has a call of 1 MB, which is a list of floats, and then 200 calls without
-    arguments under the same `client` and `seq`. That is 450 messages' worth, where the rate is 500. The event does not exist.
-    Another player, at another node, must not wait for a second in a room of n0.
+    """Once a second, a player sends n0 one frame. It has a call of 1 MB, which is a list of floats, and then 200 calls
+    without arguments under the same `client` and `seq`. That is 450 messages' worth, where the rate is 500. The event
+    does not exist. Another player, at another node, must not wait for a second in a room of n0.
 
     In the control the small calls have ids of their own."""
     large = as_arguments(list_of(b"\xca\x3d\xcc\xcc\xcd"))
@@ -35,8 +36,9 @@ def rate_small_calls_under_an_open_id(control):
 @marks.timed
 @marks.open_bug("access-2")
 def rate_keys_within_keys(control):
-    """Twice a second, a player sends n1 a call of 1 MB for a room of n0, which is within the rate. The event does not exist.
-    Its one argument is a list of maps whose keys are maps, eight deep. Another player must not wait for a second in that room.
+    """Twice a second, a player sends n1 a call of 1 MB for a room of n0, which is within the rate. The event does not
+    exist. Its one argument is a list of maps whose keys are maps, eight deep. Another player must not wait for a second
+    in that room.
 
     In the control the maps lie in each other's values instead."""
     item = b"\x81\x01" * 8 + b'\xa1"' if control else KEYS_WITHIN_KEYS
@@ -48,9 +50,9 @@ def rate_keys_within_keys(control):
 @marks.timed
 @marks.open_bug("access-1")
 def rate_one_frame_for_each_node(control):
-    """Both together. A player sends each of three nodes one frame: the call with keys within keys, and 200 small ones under its id.
-    Three seconds later all must be live, and another player must be answered within 5 s. In the control the small calls have ids of
-    their own."""
+    """Both together. A player sends each of three nodes one frame: the call with keys within keys, and 200 small ones
+    under its id. Three seconds later all must be live, and another player must be answered within 5 s. In the control
+    the small calls have ids of their own."""
     with world(flags=["--memory-mib", "1024", "--disk-mib", "1024"]) as cluster, contextlib.ExitStack() as stack:
         sockets = [stack.enter_context(Socket(cluster, node, cluster.token("mallory"))) for node in cluster.nodes]
         for node, client in enumerate(sockets):

@@ -38,7 +38,8 @@ def judge_limit(moves, letters=0, dismissals=0):
 @check
 @marks.open_bug("engine-3")
 def follow_ups_count_the_same_after_a_move(control):
-    """1. The root writes a scroll, and calls its child, which sends 10,000 follow-ups. The event then refuses, so nothing changes.
+    """1. The root writes a scroll, and calls its child, which sends 10,000 follow-ups. The event then refuses, so
+    nothing changes.
     2. Find the longest scroll with which it is not rejected for `EVENT_BYTES`.
     3. Move the child to the other node. The control leaves this out.
     4. The longest scroll must be the same."""

@@ -1,7 +1,11 @@
 """Events with flat arguments and plain types, in both encodings, amid moves, kills and pauses.
 
-A model runs them in stamp order, with their queries, follow-ups and timers, and must give every reply, output and mirror. The conflicts
-that it finds must fit one order with each client's `seq` and with real time. The control has no moves and no faults."""
+A model runs them in stamp order, with their queries, follow-ups and timers, and must give every reply, output and
+mirror. The conflicts that it finds must fit one order with each client's `seq` and with real time. The control has no
+moves and no faults."""
+
+# Each closure is called within the turn of the loop that made it.
+# ruff: noqa: B023
 
 import bisect
 import collections
@@ -52,7 +56,11 @@ def pack(value, dice=None):
             return b"\xd3" + struct.pack(">q", value)
         if -32 <= value < 128:
             return struct.pack("b", value)
-        for marker, form in zip(b"\xcc\xcd\xce\xcf", "BHIQ") if value > 0 else zip(b"\xd0\xd1\xd2\xd3", "bhiq"):
+        for marker, form in (
+            zip(b"\xcc\xcd\xce\xcf", "BHIQ", strict=False)
+            if value > 0
+            else zip(b"\xd0\xd1\xd2\xd3", "bhiq", strict=False)
+        ):
             try:
                 return bytes([marker]) + struct.pack(">" + form, value)
             except struct.error:
@@ -123,11 +131,11 @@ class AnySocket(Socket):
         self.send(b"".join(encoded))
 
 
-class Failed(Exception):
+class FailedError(Exception):
     pass
 
 
-class Panicked(Exception):
+class PanickedError(Exception):
     pass
 
 
@@ -193,7 +201,7 @@ class Model:
         mark = len(self.undo)
         try:
             return self.interpret(path, node, ops)
-        except Failed:
+        except FailedError:
             self.roll_back(mark)
             return [-3]
 
@@ -272,7 +280,7 @@ class Model:
             elif kind == "Tell" and a["name"] in children:
                 try:
                     self.interpret(f"{path}/node:{a['name']}", children[a["name"]], inner)
-                except Failed:
+                except FailedError:
                     pass
             elif kind == "Each":
                 for name in sorted(children):
@@ -282,23 +290,23 @@ class Model:
             elif kind == "Alarm":
                 self.later(("work", a["id"], (path, inner, None)))
             elif kind == "Fail":
-                raise Failed
+                raise FailedError
             elif kind == "Panic":
-                raise Panicked
+                raise PanickedError
         return out
 
     def spend(self, node, item, count):
         if node is None:
-            raise Failed
+            raise FailedError
         left = wrap(self.get(node["gold"], item, 0) - count)
         self.set(node["gold"], item, left)
         if left % 5 == 0:
-            raise Failed
+            raise FailedError
         return left
 
     def earn(self, node, item, count):
         if node is None:
-            raise Failed
+            raise FailedError
         self.add(node, 0, 1)
         self.set(node["gold"], item, wrap(self.get(node["gold"], item, 0) + count))
         return node["gold"][item]
@@ -309,7 +317,7 @@ class Model:
         if event == "deliver":
             try:
                 out = self.interpret(path, node, a["ops"])
-            except Failed:
+            except FailedError:
                 out = [-3]
             self.later(("output", path, [a["id"], out]))
             return out
@@ -328,7 +336,7 @@ class Model:
             parcel = origin and self.swap(origin["nodes"], a["name"], None, None)
             goal = parcel and self.find(a["to"])
             if not goal or a["name"] in goal["nodes"]:
-                raise Failed
+                raise FailedError
             self.set(goal["nodes"], a["name"], parcel)
             return {}
         if event == "balance":
@@ -344,9 +352,9 @@ class Model:
             return "no_such_context", (), {}, []
         try:
             out = self.handle(path, node, event, args)
-        except (Failed, Panicked) as why:
+        except (FailedError, PanickedError) as why:
             self.roll_back(0)
-            return "failed" if isinstance(why, Failed) else "handler_failed", (), {}, []
+            return "failed" if isinstance(why, FailedError) else "handler_failed", (), {}, []
         first, is_only_added = {}, {}
         for table, key, old, is_sum in self.undo:
             first.setdefault((table, key), old)
@@ -393,7 +401,9 @@ def any_bag(dice):
             "weight": dice.choice([0.5, -1e300, 5e-324, dice.random()]),
         }
 
-    size = lambda: dice.choice([0, 1, 2, 15, 16, 17]) if dice.random() < 0.2 else dice.randrange(3)
+    def size():
+        return dice.choice([0, 1, 2, 15, 16, 17]) if dice.random() < 0.2 else dice.randrange(3)
+
     counts = {dice.choice(KEYS) if dice.random() < 0.5 else f"n{n}": dice.randrange(200) for n in range(size())}
     marks_ = {any_number(dice): dice.random() < 0.5 for _ in range(size())}
     return {"items": [item() for _ in range(size())], "counts": counts, "marks": marks_, "note": any_text(dice)}
@@ -642,7 +652,7 @@ class Mirrors:
         self.updates = sorted(((*it, path) for path, own in updates.items() for it in own), key=lambda it: it[0])[::-1]
         self.views, self.fell = (
             {},
-            [path for path, own in updates.items() if any(a[0] > b[0] for a, b in zip(own, own[1:]))],
+            [path for path, own in updates.items() if any(a[0] > b[0] for a, b in zip(own, own[1:], strict=False))],
         )
 
     def compare_before(self, stamp, model):
@@ -715,7 +725,10 @@ def judge(log, outputs, mirrors):
             sent_last[sender, to] = sent
         due, reads, changed, effects = model.event(path, event, args)
         if due != got:
-            return f"event {nth} ({stamp}), {event} at {path}, got {str(got)[:300]}, and the model {str(due)[:300]}: {str(args)[:900]}"
+            return (
+                f"event {nth} ({stamp}), {event} at {path}, got {str(got)[:300]}, "
+                f"and the model {str(due)[:300]}: {str(args)[:900]}"
+            )
         emitted = [(at, data) for kind, at, data in effects if kind == "output" and at in outputs]
         if sorted(emitted, key=lambda it: it[0]) != sorted(seen.pop(stamp, []), key=lambda it: it[0]):
             return f"event {nth} ({stamp}), {event} at {path}, had other outputs than {emitted}"
@@ -767,7 +780,10 @@ def storm(
             cluster.do("/", "plant", {"name": name})
         until, forking = time.time() + seconds, multiprocessing.get_context("fork")
         files, ends = [cluster.folder / f"log{number}" for number in range(5)], forking.RawValue("d", 0)
-        arguments = lambda n: (cluster, n, dice.random(), until, files[n], names, mix, window_s)
+
+        def arguments(n):
+            return (cluster, n, dice.random(), until, files[n], names, mix, window_s)
+
         players = [forking.Process(target=play, args=arguments(n)) for n in range(3)]
         listener = forking.Process(target=listen, args=(cluster, ends, files[3]))
         watcher = forking.Process(target=watch, args=(cluster, ends, files[4]))
@@ -800,7 +816,7 @@ def storm(
         listener.join()
         watcher.join()
         require(all(file.exists() for file in files), "a player's process failed")
-        logs, found, repeats = zip(*(pickle.loads(file.read_bytes()) for file in files[:3]))
+        logs, found, repeats = zip(*(pickle.loads(file.read_bytes()) for file in files[:3]), strict=False)
         outputs, unheard = pickle.loads(files[3].read_bytes())
         mirrors = Mirrors(pickle.loads(files[4].read_bytes()))
         updates = len(mirrors.updates)
@@ -816,7 +832,10 @@ def storm(
         + list(filter(None, [judge(log, outputs, mirrors)]))
     )
     done = sum(not isinstance(entry[1], str) for entry in log)
-    figure = f"{calls} calls, {len(log) - calls} later events, {done} ok, {sum(repeats)} repeats, {updates} updates, {dict(counts)}, longest wait {longest:.1f} s"
+    figure = (
+        f"{calls} calls, {len(log) - calls} later events, {done} ok, {sum(repeats)} "
+        f"repeats, {updates} updates, {dict(counts)}, longest wait {longest:.1f} s"
+    )
     return not found, "; ".join([figure, *found])
 
 

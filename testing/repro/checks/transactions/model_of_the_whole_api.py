@@ -60,9 +60,10 @@ def scatter(cluster, call, top, draws):
 
 @check
 def model_of_the_whole_api(control):
-    """Each event is a random program of fields, held ranges and references, calls whose errors are undone, `at_once`, creations, deletions,
-    changes of owner, unique names, follow-ups, timers, tasks and visits. Its reply, and the state once all has come to rest, must be
-    the model's. So must the state after all nodes were killed. Half of the worlds are spread over three nodes, and in the control none."""
+    """Each event is a random program of fields, held ranges and references, calls whose errors are undone, `at_once`,
+    creations, deletions, changes of owner, unique names, follow-ups, timers, tasks and visits. Its reply, and the state
+    once all has come to rest, must be the model's. So must the state after all nodes were killed. Half of the worlds
+    are spread over three nodes, and in the control none."""
     seed = int(os.environ.get("SOAK_SEED", random.randrange(1 << 30)))
     with Cluster("scripted_tree", size=3, tolerate=1) as cluster:
 
@@ -84,7 +85,7 @@ def model_of_the_whole_api(control):
             return model, events, None
 
         with ThreadPoolExecutor(WORLDS) as pool:
-            models, counts, wrongs = zip(*pool.map(play_world, range(WORLDS)))
+            models, counts, wrongs = zip(*pool.map(play_world, range(WORLDS)), strict=False)
         wrongs = [it for it in wrongs if it]
         if not wrongs:
             cluster.stop_all(signal.SIGKILL)

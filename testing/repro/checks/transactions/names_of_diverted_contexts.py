@@ -7,9 +7,9 @@ from lab import Cluster, check, outcome
 @check
 @marks.open_bug("studio-1")
 def named_after_attached_elsewhere(control):
-    """Ada has a unique name. One event detaches her for the hall, finds its seat taken, attaches her to the annex, and then
-    pays her by `cx.named`. That must find her, so the event must answer with her new address, and she must have the coins.
-    In the control the hall's seat is free."""
+    """Ada has a unique name. One event detaches her for the hall, finds its seat taken, attaches her to the annex, and
+    then pays her by `cx.named`. That must find her, so the event must answer with her new address, and she must have
+    the coins. In the control the hall's seat is free."""
     with Cluster("overflow_rooms") as cluster:
         cluster.do("/", "open", {"room": "lobby", "player": "ada"})
         cluster.do("/", "open", {"room": "hall", "player": None if control else "bob"})

@@ -1,4 +1,5 @@
-"""An event across shards that meets the events of shards that were handed over while idle. With `apps/record_world.rs`."""
+"""An event across shards that meets the events of shards that were handed over while idle. With
+`apps/record_world.rs`."""
 
 import json
 import threading
@@ -51,10 +52,10 @@ def bid_past_the_crowd(cluster, lone, crowd):
 @check
 @marks.open_bug("ledger-5")
 def ledger_event_starves_after_a_rolling_restart(control):
-    """P23, P48. Five nodes tolerate two losses. Two rooms are idle for 10 s, and their nodes are then restarted one after
-    the other, by SIGTERM. Eight players at one room keep bidding for a lot at the other, each with one call in flight.
-    One bid from a third node must get its turn within 15 s. Its client obeys every `after_ms`. In the control the nodes
-    are restarted before the idle time."""
+    """P23, P48. Five nodes tolerate two losses. Two rooms are idle for 10 s, and their nodes are then restarted one
+    after the other, by SIGTERM. Eight players at one room keep bidding for a lot at the other, each with one call in
+    flight. One bid from a third node must get its turn within 15 s. Its client obeys every `after_ms`. In the control
+    the nodes are restarted before the idle time."""
     with lab.Cluster("record_world", 5, 2, FLAGS) as cluster:
         run(cluster, "/", *(["create", "room", name, []] for name in ("lot", "crowd", "lone")))
         lone, crowd, lot = ((cluster.where("/") + n) % 5 for n in range(3))

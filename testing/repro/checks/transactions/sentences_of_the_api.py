@@ -29,8 +29,9 @@ def in_sandbox():
 @check
 @marks.open_bug("author-7")
 def read_only_method_never_writes(control):
-    """A shop's `look` is `#[event(read_only)]`, of which the macro's table says: "It fails if it writes." It adds to a counter. A client
-    calls it, and so do a follow-up, a timer and the shop's owner. The counter must stay 0. The control has only the first two."""
+    """A shop's `look` is `#[event(read_only)]`, of which the macro's table says: "It fails if it writes." It adds to a
+    counter. A client calls it, and so do a follow-up, a timer and the shop's owner. The counter must stay 0. The
+    control has only the first two."""
     with Harbour() as cluster:
         callers = {"a client": (SHOP, "look", {}), "a follow-up": (SHOP, "look_later", {"by_timer": False})}
         if not control:
@@ -47,8 +48,9 @@ def read_only_method_never_writes(control):
 @check
 @marks.open_bug("author-6")
 def visits_of_a_name_come_oldest_first(control):
-    """`Presence::of` gives "the visits of the subject with this name, the oldest first". One client attends twelve times, without
-    waiting for replies, and its events take effect in that order. In the control it waits for each reply, and 5 ms more."""
+    """`Presence::of` gives "the visits of the subject with this name, the oldest first". One client attends twelve
+    times, without waiting for replies, and its events take effect in that order. In the control it waits for each
+    reply, and 5 ms more."""
     with Harbour() as cluster, Socket(cluster, 0, cluster.token("ada"), "json") as client:
         attend = {"op": "call", "client": "phone", "at": now_ms(), "to": TOWN, "event": "loom.attend", "args": {}}
         calls, tickets = [attend | {"seq": seq} for seq in range(1, 13)], {}
@@ -66,9 +68,9 @@ def visits_of_a_name_come_oldest_first(control):
 @check
 @marks.open_bug("author-8")
 def sandbox_runs_a_players_event_at_its_home(control):
-    """`as_player` is "the world as the player meets it", and in a sandbox "a test meets all that a cluster does to a handler". The manual's
-    `sign_up`, which has a `home`, also sends the new account a follow-up. A sandbox and a cluster must agree on its outcome, whatever
-    that is. In the control it sends none."""
+    """`as_player` is "the world as the player meets it", and in a sandbox "a test meets all that a cluster does to a
+    handler". The manual's `sign_up`, which has a `home`, also sends the new account a follow-up. A sandbox and a
+    cluster must agree on its outcome, whatever that is. In the control it sends none."""
     with Harbour() as cluster:
         reply = cluster.call("/", "sign_up", {"town": TOWN, "greets": not control}, token=cluster.token("ada"))
     real, tested = "ok" if is_ok(reply) else outcome(reply), in_sandbox()["sign_up" if control else "sign_up_and_greet"]
@@ -78,8 +80,9 @@ def sandbox_runs_a_players_event_at_its_home(control):
 @check
 @marks.open_bug("author-9")
 def sandbox_gives_a_player_only_outputs_that_he_may_get(control):
-    """`outputs_as` gives "those of the outputs that the player would get". A shop has no `subscribe` rule, and emits one output. A player
-    must get the same of it from a sandbox as from a cluster. The control is a town, to which every player may subscribe."""
+    """`outputs_as` gives "those of the outputs that the player would get". A shop has no `subscribe` rule, and emits
+    one output. A player must get the same of it from a sandbox as from a cluster. The control is a town, to which every
+    player may subscribe."""
     context, real = TOWN if control else SHOP, []
     with Harbour() as cluster, Socket(cluster, 0, cluster.token("eve"), "json") as client:
         answer = client.ask({"op": "subscribe", "context": context})
@@ -93,8 +96,9 @@ def sandbox_gives_a_player_only_outputs_that_he_may_get(control):
 @check
 @marks.open_bug("author-10")
 def seat_whose_function_panics_is_only_hidden(control):
-    """Of the functions of `#[viewers]`, "one that panics hides its entry". Ada has a good seat, and Bob one for which the function divides
-    by zero. An event that emits to Ada's group must still commit. In the control Bob's seat is good."""
+    """Of the functions of `#[viewers]`, "one that panics hides its entry". Ada has a good seat, and Bob one for which
+    the function divides by zero. An event that emits to Ada's group must still commit. In the control Bob's seat is
+    good."""
     with Harbour() as cluster:
         cluster.do(TOWN, "seat", {"player": "ada", "table_of": 4})
         cluster.do(TOWN, "seat", {"player": "bob", "table_of": 2 if control else 0})
@@ -105,8 +109,9 @@ def seat_whose_function_panics_is_only_hidden(control):
 @check
 @marks.open_bug("author-11")
 def refusal_gives_each_quoted_number_and_text(control):
-    """A client "gets each number, text or address that the message quotes in full". A refusal quotes a `NonZeroU32` and a `Box<str>`,
-    which the table of values lists as a number and as text. In the control they are a `u32` and a `String`."""
+    """A client "gets each number, text or address that the message quotes in full". A refusal quotes a `NonZeroU32` and
+    a `Box<str>`, which the table of values lists as a number and as text. In the control they are a `u32` and a
+    `String`."""
     with Harbour() as cluster:
         refusal = cluster.call(SHOP, "haggle", {"again": not control})["rejected"]
     return refusal.get("fields") == {

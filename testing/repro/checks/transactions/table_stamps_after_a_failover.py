@@ -1,4 +1,5 @@
-"""The stamps of events that read a shared table, on a shard that has failed over while idle. With `apps/record_world.rs`."""
+"""The stamps of events that read a shared table, on a shard that has failed over while idle. With
+`apps/record_world.rs`."""
 
 import time
 

@@ -9,9 +9,10 @@ from lab import Cluster, Socket, check, require
 @check
 @marks.open_bug("author-2")
 def function_of_groups_hides_children(control):
-    """With `#[visible(to = FUNCTION)]`, "each entry is seen by the groups that the function gives for it". A dungeon has that mark,
-    with one function that gives the group of its masters, on a map of snares and on its `Children`, the traps. A trap is laid.
-    Its master must see it, and a hero's mirror must name nothing of it. In the control a snare is laid."""
+    """With `#[visible(to = FUNCTION)]`, "each entry is seen by the groups that the function gives for it". A dungeon
+    has that mark, with one function that gives the group of its masters, on a map of snares and on its `Children`, the
+    traps. A trap is laid. Its master must see it, and a hero's mirror must name nothing of it. In the control a snare
+    is laid."""
     with Cluster("hidden_traps", size=3, tolerate=1) as cluster:
         cluster.do("/", "seat", {"player": "gil", "role": "master"})
         cluster.do("/", "seat", {"player": "ada", "role": "hero"})
