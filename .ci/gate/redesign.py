@@ -43,14 +43,13 @@ def steps() -> list[Step]:
     found = [next(step for step in installing() if step.name in build.after), build]
 
     evening = f"{PROGRAMS}/emberfall play scenarios/small-evening.toml --seed {random.choice(FRESH_OFFSETS)}"
-    found.append(Step("evening", f"set -x\n{evening}", (build.name,), cores=8, judges_time=True))
+    found.append(Step("evening", f"set -x\n{evening}", (build.name,), cores=8))
     for check in checks:
         command = f"set -x\nRECORD_SEED={random.choice(FRESH_OFFSETS)} {RUN} --programs {PROGRAMS} {check}"
-        crowd = 1 if check == "record_one_fault" else 2
-        found.append(Step(check, command, (build.name,), cores=8, crowd=crowd, judges_time=True))
+        found.append(Step(check, command, (build.name,), cores=8))
 
     for workload, (first, count, flags) in WORKLOADS.items():
         start = first + random.choice(FRESH_OFFSETS)
         command = f"set -x\n{PROGRAMS}/loom-sim {start}..{start + count} {flags}"
-        found.append(Step(f"seeds-{workload}", command, (build.name,), nice=SIMULATING, in_background=True))
+        found.append(Step(f"seeds-{workload}", command, (build.name,), nice=SIMULATING))
     return found

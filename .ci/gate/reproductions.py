@@ -3,7 +3,7 @@
 import subprocess
 from collections.abc import Iterator, Set
 
-from gate.scheduler import Step
+from gate.scheduler import Step, all_but_programs
 
 RUN = "testing/repro/run"
 PROGRAMS = "target/repro/release"
@@ -20,13 +20,13 @@ def programs_of(*flags: str) -> dict[str, list[str]]:
 def steps() -> Iterator[Step]:
     for guard in programs_of("--guards"):
         command = f"{RUN} --programs target/debug {guard}"
-        yield Step(f"guard-{guard}", command, ("build",), cores=4, judges_time=True)
+        yield Step(f"guard-{guard}", command, ("build",), cores=4)
     yield from fixed_bugs()
 
 
 def fixed_bugs() -> Iterator[Step]:
     """A check runs here unless one of its marks leaves it to the night."""
-    checks, alone = programs_of("--ci"), programs_of("--marked", "alone")
+    checks = programs_of("--ci")
     names = sorted(checks)
 
     programs = {program for name in names for program in checks[name]}
@@ -34,7 +34,7 @@ def fixed_bugs() -> Iterator[Step]:
     needed = ("build-repro", "install-npm", "install-python", "install-conda")
     for name in names:
         command = f"{RUN} --programs {PROGRAMS} {name}"
-        yield Step(f"repro-{name}", command, needed, cores=6, crowd=1 if name in alone else 3, judges_time=True)
+        yield Step(f"repro-{name}", command, needed, cores=4)
 
 
 def building(name: str, programs: Set[str], unoptimized: Set[str] = frozenset()) -> Step:
@@ -42,4 +42,4 @@ def building(name: str, programs: Set[str], unoptimized: Set[str] = frozenset())
     build = "CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked --workspace --target-dir target/repro"
     groups = (unoptimized, " --config profile.release.package.loom-repro-apps.opt-level=0"), (programs, "")
     commands = [build + flag + "".join(f" --bin={it}" for it in sorted(group)) for group, flag in groups if group]
-    return Step(name, "\n".join(commands), ("install-crates",), nice=5)
+    return Step(name, "\n".join(commands), ("install-crates",), nice=5, spends=all_but_programs(PROGRAMS))

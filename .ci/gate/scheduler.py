@@ -1,13 +1,13 @@
-"""Runs steps side by side, each as soon as what it needs is there.
+"""Runs steps side by side, in three stages, each step as soon as what it needs is there.
 
-A step that only computes shares all cores with others. A step that holds real nodes to promises about waiting can't
-do so on a starved machine. So it starts once the sharing has ended, and gets cores of its own.
-Only the background steps go on meanwhile, on the cores that are left. The longest steps start first.
+Installing comes first. Then the steps that only compute share all cores. A step that holds real nodes to promises
+about waiting can't do so on a starved machine. So it starts once all of those have ended, and gets cores of its own.
+The longest steps start first.
 """
 
-import collections
 import contextlib
 import dataclasses
+import enum
 import os
 import re
 import shutil
@@ -18,15 +18,22 @@ import time
 from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
+from gate import machine
+
 POLL_S = 0.1
 # A step that takes this long on 32 cores is hung. With fewer cores it gets more time in proportion.
 HUNG_AFTER_S = 1800
 UNTIMED_STEP_S = 30
 COPY_MARK = "@"
 SHOWN_LINES = 120
-MAX_AFFINITY_PASSES = 10
-MEMORY = Path("/dev/shm")
-MIN_FREE_MEMORY_BYTES = 16 << 30
+# Cores can be shared out, but a disk can't: one step's writes delay the flushes of all others.
+MAX_TIMED_ON_DISK = 2
+
+
+class Stage(enum.IntEnum):
+    INSTALLING = enum.auto()
+    COMPUTING = enum.auto()
+    TIMING = enum.auto()
 
 
 @dataclasses.dataclass(frozen=True)
@@ -37,21 +44,24 @@ class Step:
     after: tuple[str, ...] = ()
     """The steps that must have passed."""
     cores: int = 0
-    """How many it has to itself. With 0, it shares all of them at the priority `nice`."""
-    crowd: int = 1
-    """So many steps with the same `cores` and `crowd` share those cores."""
+    """A step that judges time has so many to itself. Any other has 0, and shares all at the priority `nice`."""
     nice: int = 10
-    in_background: bool = False
-    """It shares cores, and uses neither a clock nor the disk. So no step waits for it, and any may take its cores."""
-    judges_time: bool = False
+    installs: bool = False
+    """If it fails, no later stage begins."""
     on_disk: bool = False
     """Keeps its temporary files out of memory although it judges time."""
     writes_checkout: bool = False
     """Two copies of it can't run at once."""
+    spends: tuple[str, ...] = ()
+    """Folders that no step needs once this one has passed."""
     audit: Callable[[str], str | None] = lambda _: None
     """Given the output of a command that has succeeded, says what is wrong with it all the same."""
     then: Callable[[], Iterable["Step"]] = tuple
     """Gives the steps that can only be known once this one has passed."""
+
+    @property
+    def stage(self) -> Stage:
+        return Stage.INSTALLING if self.installs else Stage.TIMING if self.cores else Stage.COMPUTING
 
 
 @dataclasses.dataclass(frozen=True)
@@ -67,21 +77,30 @@ class Result:
 class Running:
     step: Step
     process: "subprocess.Popen[bytes]"
-    own_cores: list[int]
-    temporary: str
+    own_cores: list[machine.Core]
+    temporary: Path
     began: float
 
 
 class Scheduler:
     def __init__(
-        self, steps: Iterable[Step], logs: Path, runs_of: Callable[[str], int], seconds: Mapping[str, float]
+        self,
+        steps: Iterable[Step],
+        logs: Path,
+        runs_of: Callable[[str], int],
+        seconds: Mapping[str, float],
+        crowd: int = 1,
+        removes_spent: bool = False,
     ) -> None:
         """A step without runs is left out, unless another needs it. `seconds` decides only the order."""
-        self.logs = logs
+        self.logs = logs.resolve()
         self.runs_of = runs_of
         self.seconds = seconds
-        self.cores = sorted(os.sched_getaffinity(0))
-        self.confined: tuple[set[int], list[int], int] = set(), self.cores, 0
+        self.removes_spent = removes_spent
+        self.cores = machine.Cores(machine.whole_cores(), crowd)
+        self.works_in_memory = machine.has_room_in_memory()
+        self.least_free_bytes = machine.free_disk_bytes()
+        self.stage = Stage.INSTALLING
         self.known: dict[str, Step] = {}
         self.waiting: dict[str, Step] = {}
         self.running: dict[str, Running] = {}
@@ -95,7 +114,6 @@ class Scheduler:
             runs = self.runs_of(original.name)
             for step in copies(original, runs):
                 assert step.name not in self.known, f"two steps are named {step.name}"
-                assert step.cores or not step.judges_time, f"{step.name} judges time, so it needs cores"
                 self.known[step.name] = step
                 if runs:
                     chosen.append(step.name)
@@ -112,10 +130,11 @@ class Scheduler:
         try:
             while self.waiting or self.running:
                 before = len(self.waiting)
+                self.enter_due_stage()
                 self.start_what_can()
-                self.confine_sharing_steps()
                 assert self.running or len(self.waiting) < before, f"these wait for each other: {list(self.waiting)}"
                 time.sleep(POLL_S)
+                self.least_free_bytes = min(self.least_free_bytes, machine.free_disk_bytes())
                 for running in list(self.running.values()):
                     self.poll(running)
         finally:
@@ -126,63 +145,57 @@ class Scheduler:
     def log_of(self, step: Step) -> Path:
         return self.logs / f"{step.name}.log"
 
+    def enter_due_stage(self) -> None:
+        due = min(step.stage for step in [*self.waiting.values(), *(it.step for it in self.running.values())])
+        if due is Stage.TIMING and self.stage is not due:
+            # The compilers' output must not still be on its way to the disk while nodes wait for their flushes.
+            os.sync()
+        self.stage = due
+
     def start_what_can(self) -> None:
-        # A crowd gives its cores back only when no step is left to join it, so it must not pass a longer step.
+        failed_installs = [name for name, it in self.results.items() if it.fault and it.step.installs]
         is_longer_step_ready = False
         for step in sorted(self.waiting.values(), key=self.expected_s, reverse=True):
-            if failed := [name for name in step.after if name in self.results and self.results[name].fault]:
+            failed = [name for name in step.after if name in self.results and self.results[name].fault]
+            if failed := failed + failed_installs:
                 del self.waiting[step.name]
-                self.record(Result(step, f"it needs {failed[0]}, so it was not run"))
-            elif not all(name in self.results for name in step.after) or (step.crowd > 1 and is_longer_step_ready):
+                self.record(Result(step, f"{failed[0]} failed, so it was not run"))
+            elif step.stage is not self.stage or not all(name in self.results for name in step.after):
                 continue
-            elif cores := self.cores_for(step):
-                del self.waiting[step.name]
+            elif not self.has_room_for(step):
+                continue
+            elif not step.cores:
+                self.start(step, [])
+            # Short steps would otherwise keep taking the cores for which a wider one waits.
+            elif not is_longer_step_ready and (cores := self.cores.take(step.cores)):
                 self.start(step, cores)
-            elif step.cores:
+            else:
                 is_longer_step_ready = True
 
     def expected_s(self, step: Step) -> float:
         return self.seconds.get(step.name.partition(COPY_MARK)[0], UNTIMED_STEP_S)
 
-    def cores_for(self, step: Step) -> list[int]:
-        """None, if the step has to wait."""
-        sharing = [running.step for running in self.running.values() if not running.step.cores]
-        free = self.free_cores()
-        if not step.cores:
+    def is_in_memory(self, step: Step) -> bool:
+        return step.stage is Stage.TIMING and self.works_in_memory and not step.on_disk
+
+    def has_room_for(self, step: Step) -> bool:
+        if step.stage is not Stage.TIMING:
             # The bound keeps a small machine from running out of memory.
-            return free if len(sharing) < max(2, len(self.cores) // 2) else []
-        is_quiet = all(other.in_background for other in sharing) and all(it.cores for it in self.waiting.values())
-        if step.judges_time and not is_quiet:
-            return []
-        alike = (it for it in self.running.values() if (it.step.cores, it.step.crowd) == (step.cores, step.crowd))
-        for cores, size in collections.Counter(tuple(it.own_cores) for it in alike).items():
-            if size < step.crowd:
-                return list(cores)
-        wanted, kept_for_sharing = min(step.cores, len(self.cores)), min(1, len(sharing))
-        return free[:wanted] if len(free) >= wanted + kept_for_sharing else []
+            return len(self.running) < max(2, self.cores.threads // 2)
+        if self.is_in_memory(step):
+            return not self.running or machine.has_room_in_memory()
+        return sum(not self.is_in_memory(it.step) for it in self.running.values()) < MAX_TIMED_ON_DISK
 
-    def free_cores(self) -> list[int]:
-        taken = {core for running in self.running.values() for core in running.own_cores}
-        return [core for core in self.cores if core not in taken]
-
-    def confine_sharing_steps(self) -> None:
-        """Moves them off the cores that other steps have taken, and onto those that have been given back.
-
-        A fork that is under way escapes that, so it is done again every second."""
-        groups = {running.process.pid for running in self.running.values() if not running.step.cores}
-        if (due := (groups, free := self.free_cores(), int(time.monotonic()))) != self.confined:
-            self.confined = due
-            set_affinity(groups, set(free))
-
-    def start(self, step: Step, cores: list[int]) -> None:
+    def start(self, step: Step, cores: list[machine.Core]) -> None:
         def confine() -> None:
-            os.sched_setaffinity(0, cores)
-            os.nice(0 if step.cores else step.nice)
+            if cores:
+                os.sched_setaffinity(0, [thread for core in cores for thread in core])
+            else:
+                os.nice(step.nice)
 
-        # Cores can be shared out, but a disk can't: one step's writes would delay the flushes of all others.
-        in_memory = step.judges_time and not step.on_disk and can_work_in_memory()
-        temporary = tempfile.mkdtemp(prefix="ci", dir=MEMORY if in_memory else None)
-        os.chmod(temporary, 0o755)  # Some tests run nodes as another user.
+        del self.waiting[step.name]
+        temporary = Path(tempfile.mkdtemp(prefix="ci", dir=machine.MEMORY if self.is_in_memory(step) else None))
+        temporary.chmod(0o755)  # Some tests run nodes as another user.
         script = self.log_of(step).with_suffix(".sh")
         script.write_text(f"{step.command}\n")
         with self.log_of(step).open("w") as log:
@@ -191,34 +204,45 @@ class Scheduler:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env=os.environ | {"TMPDIR": temporary},
+                env=os.environ | {"TMPDIR": str(temporary), "KEPT_LOGS": str(temporary / "kept")},
                 process_group=0,
                 preexec_fn=confine,
             )
-        self.running[step.name] = Running(step, process, cores if step.cores else [], temporary, time.monotonic())
+        self.running[step.name] = Running(step, process, cores, temporary, time.monotonic())
 
     def poll(self, running: Running) -> None:
         step, wall_s = running.step, time.monotonic() - running.began
-        is_hung = wall_s > HUNG_AFTER_S * max(1, 32 / len(self.cores))
+        is_hung = wall_s > HUNG_AFTER_S * max(1, 32 / self.cores.threads)
         if is_hung:
             os.killpg(running.process.pid, signal.SIGKILL)
         ended, status, usage = os.wait4(running.process.pid, 0 if is_hung else os.WNOHANG)
         if not ended:
             return
         code = running.process.returncode = os.waitstatus_to_exitcode(status)
-        clean_up(self.running.pop(step.name))
         output = self.log_of(step).read_text(errors="replace")
         fault = "it hung" if is_hung else f"it exited with {code}" if code else step.audit(output)
         self.record(Result(step, fault, running.began - self.began, wall_s, usage.ru_utime + usage.ru_stime))
+        kept = self.log_of(step).with_suffix(".logs")
+        shutil.rmtree(kept, ignore_errors=True)
         if fault:
-            print("".join(f"    | {line[:400]}\n" for line in excerpt(output)), flush=True)
-        else:
+            print("".join(f"    | {line[:400]}\n" for line in excerpt(output)), end="")
+            print(f"    The machine as it ended: {machine.condition()}\n", flush=True)
+        clean_up(self.running.pop(step.name), kept if fault else None)
+        self.cores.give_back(running.own_cores)
+        if not fault:
+            for folder in step.spends if self.removes_spent else ():
+                shutil.rmtree(folder, ignore_errors=True)
             self.add(step.then())
 
     def record(self, result: Result) -> None:
         self.results[result.step.name] = result
         verdict = f"FAILED: {result.fault}" if result.fault else f"ok in {result.wall_s:.0f} s"
         print(f"{time.monotonic() - self.began:4.0f} s  {result.step.name}: {verdict}", flush=True)
+
+
+def all_but_programs(built: str) -> tuple[str, ...]:
+    """What a build spends, if later steps only run the programs in this folder of Cargo's."""
+    return tuple(f"{built}/{part}" for part in ("deps", "build", ".fingerprint"))
 
 
 def copies(step: Step, runs: int) -> list[Step]:
@@ -230,28 +254,6 @@ def copies(step: Step, runs: int) -> list[Step]:
     return steps
 
 
-def set_affinity(process_groups: set[int], cores: set[int]) -> None:
-    """A thread that is started during one pass may inherit the old cores, so passes go on until one changes nothing."""
-    for _ in range(MAX_AFFINITY_PASSES):
-        has_changed = False
-        for process in filter(str.isdigit, os.listdir("/proc")):
-            for thread in threads_of(int(process), process_groups):
-                with contextlib.suppress(ProcessLookupError):
-                    if os.sched_getaffinity(thread) != cores:
-                        os.sched_setaffinity(thread, cores)
-                        has_changed = True
-        if not has_changed:
-            return
-
-
-def threads_of(process: int, process_groups: set[int]) -> list[int]:
-    """None, if the process has ended or is in none of these groups."""
-    with contextlib.suppress(ProcessLookupError, FileNotFoundError):
-        if os.getpgid(process) in process_groups:
-            return list(map(int, os.listdir(f"/proc/{process}/task")))
-    return []
-
-
 def excerpt(output: str) -> list[str]:
     """What Rust's failed tests have printed, or else the end of the output."""
     if failures := re.findall(r"(?ms)^failures:$.*?^test result: FAILED", output):
@@ -259,13 +261,12 @@ def excerpt(output: str) -> list[str]:
     return output.splitlines()[-SHOWN_LINES:]
 
 
-def can_work_in_memory() -> bool:
-    """Tests also keep programs among their temporary files, and a container's /dev/shm is small and runs none."""
-    return shutil.disk_usage(MEMORY).free > MIN_FREE_MEMORY_BYTES and not os.statvfs(MEMORY).f_flag & os.ST_NOEXEC
-
-
-def clean_up(running: Running) -> None:
+def clean_up(running: Running, keep_logs_in: Path | None = None) -> None:
     """Ends whatever the step has left behind, which would otherwise compete with the next step on its cores."""
     with contextlib.suppress(ProcessLookupError):
         os.killpg(running.process.pid, signal.SIGKILL)
+    if keep_logs_in:
+        for log in filter(Path.is_file, running.temporary.rglob("*.log")):
+            os.makedirs(folder := keep_logs_in / log.parent.relative_to(running.temporary), exist_ok=True)
+            shutil.copy(log, folder)
     shutil.rmtree(running.temporary, ignore_errors=True)

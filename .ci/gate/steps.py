@@ -8,7 +8,7 @@ from pathlib import Path
 
 from gate import reproductions, rust_tests
 from gate.rust_tests import Share
-from gate.scheduler import Step
+from gate.scheduler import Step, all_but_programs
 
 TARGET = Path("target").resolve()
 ENVIRONMENT = {
@@ -45,8 +45,10 @@ def all_steps() -> list[Step]:
 
 def installing() -> Iterator[Step]:
     for what in ("crates", "debian", "npm", "conda"):
-        yield Step(f"install-{what}", f".ci/install {what}", nice=FIRST, writes_checkout=True)
-    yield Step("install-python", ".ci/install python", ("install-debian",), nice=FIRST, writes_checkout=True)
+        yield Step(f"install-{what}", f".ci/install {what}", nice=FIRST, installs=True, writes_checkout=True)
+    yield Step(
+        "install-python", ".ci/install python", ("install-debian",), nice=FIRST, installs=True, writes_checkout=True
+    )
 
 
 def building() -> Iterator[Step]:
@@ -58,16 +60,17 @@ def building() -> Iterator[Step]:
     # Beside the tests, the programs get the same features as those, so that no library is compiled twice.
     build = rust_tests.test_command().replace("cargo test", "cargo build").replace("--no-fail-fast", "--keep-going")
     build += " --tests --examples " + " ".join(f"--bin={program}" for program in sorted(programs))
-    # The compiler's output must not still be on its way to the disk while nodes wait for their flushes.
-    yield Step("build", f"{build}\nsync", ("install-crates",), nice=FIRST, then=rust_test_steps)
+    yield Step("build", build, ("install-crates",), nice=FIRST, then=rust_test_steps)
 
     release = "cargo build --release --locked --bin emberfall --target-dir target/for-release"
-    yield Step("build-release", release, ("install-crates",), nice=COMPILING)
+    spent = all_but_programs("target/for-release/release")
+    yield Step("build-release", release, ("install-crates",), nice=COMPILING, spends=spent)
 
 
 def linting() -> Iterator[Step]:
     clippy = "cargo clippy --workspace --all-targets --all-features --locked --target-dir target/for-clippy"
-    yield Step("lint-rust", f"cargo fmt --all --check\n{clippy} -- -D warnings", ("install-crates",))
+    command = f"cargo fmt --all --check\n{clippy} -- -D warnings"
+    yield Step("lint-rust", command, ("install-crates",), spends=("target/for-clippy",))
     yield Step("lint-cycles", "target/debug/xtask cycles", ("build",))
     yield Step("lint-docs", "target/debug/xtask docs", ("build",))
     # Advisories are left out: their database is no package, and a new one is no fault of the change at hand.
@@ -81,27 +84,24 @@ def linting() -> Iterator[Step]:
 def rust_test_steps() -> Iterator[Step]:
     """A program that is not named here runs in `test-rest`, on cores of its own."""
 
-    def computing(program: str, nice: int = BRIEF) -> Share:
-        return Share(program, Step(f"test-{program}", "", nice=nice))
-
-    def simulating(program: str, nice: int = SIMULATING, flags: str = "") -> Share:
-        return Share(program, Step(f"test-{program}", flags, nice=nice, in_background=True))
+    def computing(program: str, nice: int = BRIEF, flags: str = "", spends: tuple[str, ...] = ()) -> Share:
+        return Share(program, Step(f"test-{program}", flags, nice=nice, spends=spends))
 
     def timed(program: str, cores: int, parts: int = 1) -> Share:
-        step = Step(f"test-{program}", "", ("install-debian", "install-conda"), cores, judges_time=True)
+        step = Step(f"test-{program}", "", ("install-debian", "install-conda"), cores)
         return Share(program, step, parts=parts)
 
-    long_watch = Step("test-node-long-watch", "", cores=2, judges_time=True)
+    long_watch = Step("test-node-long-watch", "", cores=2)
     shares = [
         # This is one long simulation, and the longest chain in CI.
-        Share("levels", Step("test-levels-files", "", cores=1), "^files_level_off"),
+        Share("levels", Step("test-levels-files", "", nice=FIRST), "^files_level_off"),
         # Each test of these two has a thread for every core. The seeds take whatever time the other steps leave.
-        simulating("seeds", LAST, "--test-threads 3"),
-        simulating("placement", LAST),
-        simulating("levels", FIRST),
-        simulating("scripts"),
-        # The steps that judge time wait for these. The first two are chains of compilers.
-        computing("new", FIRST),
+        computing("seeds", LAST, "--test-threads 3"),
+        computing("placement", LAST),
+        computing("levels", FIRST),
+        computing("scripts", SIMULATING),
+        # These two are chains of compilers.
+        computing("new", FIRST, spends=("target/tmp/new-project",)),
         computing("mistakes", FIRST),
         computing("cluster", COMPILING),
         computing("api"),
@@ -115,7 +115,7 @@ def rust_test_steps() -> Iterator[Step]:
         timed("commands", cores=4),
     ]
     # The tests of storage are among these, and want a real disk.
-    rest = Step("test-rest", "", ("install-debian",), cores=6, judges_time=True, on_disk=True)
+    rest = Step("test-rest", "", ("install-debian",), cores=6, on_disk=True)
     return rust_tests.divide(rust_tests.list_programs(), shares, rest)
 
 
@@ -125,14 +125,15 @@ def planted_bugs() -> Iterator[Step]:
     tests += " --features loom-sim-scripts/planted"
     tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
     yield Step("build-planted", f"{tests} --no-run", ("install-crates",), nice=COMPILING)
-    yield Step("test-planted", f"{tests} planted", ("build-planted",), nice=SIMULATING, in_background=True)
+    yield Step("test-planted", f"{tests} planted", ("build-planted",), nice=SIMULATING, spends=("target/for-planted",))
 
 
 def libraries() -> Iterator[Step]:
     """The types of other libraries are behind features, which no program of the workspace turns on."""
     tests = "cargo test --locked --package loom-runtime --test libraries --target-dir target/for-libraries"
     tests += " --no-default-features --features chrono,glam,indexmap,rust_decimal,time,uuid"
-    yield Step("test-libraries", f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}", ("install-crates",), nice=COMPILING)
+    command = f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}"
+    yield Step("test-libraries", command, ("install-crates",), nice=COMPILING, spends=("target/for-libraries",))
 
 
 def counting() -> Iterator[Step]:
@@ -141,7 +142,7 @@ def counting() -> Iterator[Step]:
     build = "cargo build --release --locked --package emberfall-game --bench lanes --bench events"
     yield Step("build-counted", settings + build, ("install-crates",), nice=COMPILING)
     count, after = "target/debug/xtask instructions --check", ("build", "build-counted", "install-debian")
-    yield Step("instructions", settings + count, after, nice=SIMULATING, in_background=True)
+    yield Step("instructions", settings + count, after, nice=SIMULATING, spends=("target/for-counting",))
 
 
 def on_real_nodes() -> Iterator[Step]:
@@ -150,19 +151,26 @@ def on_real_nodes() -> Iterator[Step]:
     # The black-box checker judges real nodes through faults, and then falsified copies of that record.
     blackbox = f'python3 -m testing.blackbox run "$TMPDIR/run" --seconds 26 --rate 600 --binary "{release}"\n'
     blackbox += 'python3 -m testing.blackbox falsify "$TMPDIR/run"'
-    yield Step("blackbox", blackbox, ("build-release",), cores=8, judges_time=True)
+    yield Step("blackbox", blackbox, ("build-release",), cores=8)
 
     # The guide's application is built from the packages alone, and called by the packaged clients.
-    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), nice=FIRST, writes_checkout=True)
+    yield Step(
+        "packages",
+        "target/debug/xtask packages",
+        ("build", "install-npm"),
+        nice=FIRST,
+        writes_checkout=True,
+        spends=("target/tmp/packages",),
+    )
 
     # These drive real Chromium. The TypeScript client's `dist` is built by `install-npm`, and again by `packages`,
     # which ends before any step that judges time begins. Those steps only read it, so this one leaves out `pretest`.
     browser = ("install-npm", "install-debian")
     tests = "npm --prefix clients/typescript test --ignore-scripts -- --no-file-parallelism"
-    yield Step("typescript", tests, ("build", *browser), cores=4, judges_time=True, writes_checkout=True)
+    yield Step("typescript", tests, ("build", *browser), cores=4, writes_checkout=True)
     tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --maxWorkers 3'
-    yield Step("dashboard", tests, ("build", "build-release", *browser), cores=6, judges_time=True)
+    yield Step("dashboard", tests, ("build", "build-release", *browser), cores=6)
 
     # All four clients play the same scripts, and then together on real nodes that fail.
     suite = "target/python/bin/python -m testing.clients"
-    yield Step("clients", suite, ("build", "install-npm", "install-python"), cores=6, judges_time=True)
+    yield Step("clients", suite, ("build", "install-npm", "install-python"), cores=6)

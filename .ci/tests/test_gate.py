@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import os
 import shlex
 import tempfile
@@ -9,15 +10,16 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from gate import rust_tests
+from gate import machine, rust_tests
 from gate.rust_tests import Program, Share
 from gate.scheduler import Scheduler, Step
 
 
-def run(*steps, runs_of=lambda _: 1, seconds=None):
+def run(*steps, runs_of=lambda _: 1, seconds=None, **options):
     with tempfile.TemporaryDirectory() as logs, contextlib.redirect_stdout(io.StringIO()):
-        results = Scheduler(steps, Path(logs), runs_of, seconds or {}).run()
-        return {it.step.name: it for it in results}, {log.stem: log.read_text() for log in Path(logs).glob("*.log")}
+        results = Scheduler(steps, Path(logs), runs_of, seconds or {}, **options).run()
+        texts = {str(log.relative_to(logs).with_suffix("")): log.read_text() for log in Path(logs).rglob("*.log")}
+        return {it.step.name: it for it in results}, texts
 
 
 class Scheduling(unittest.TestCase):
@@ -36,7 +38,7 @@ class Scheduling(unittest.TestCase):
 
     def test_steps_that_judge_time_wait_for_quiet_and_share_no_core(self):
         show = "grep Cpus_allowed_list /proc/self/status"
-        timed = [Step(name, show, cores=1, judges_time=True) for name in "ab"[: len(os.sched_getaffinity(0))]]
+        timed = [Step(name, show, cores=1) for name in "ab"[: len(os.sched_getaffinity(0))]]
         results, logs = run(*timed, Step("build", "true", then=lambda: [Step("busy", "sleep 0.3")]))
         for step in timed:
             self.assertGreater(results[step.name].began_s, results["busy"].began_s + 0.3)
@@ -55,32 +57,52 @@ class Scheduling(unittest.TestCase):
             results, _ = run(Step("a", command, writes_checkout=True), runs_of=lambda _: 3)
         self.assertEqual([result.fault for result in results.values()], [None] * 3)
 
-    def test_a_crowd_shares_its_cores_takes_the_longest_first_and_holds_up_no_longer_step(self):
-        cores = len(os.sched_getaffinity(0))
-        with tempfile.TemporaryDirectory() as folder:
-            meet = f"touch {folder}/$$; until [ $(ls {folder} | wc -l) -ge 2 ]; do sleep 0.1; done"
-            crowd = [Step(name, f"timeout 60 bash -c '{meet}'", cores=cores, crowd=2) for name in "abc"]
-            longer = Step("longer", "true", cores=1), Step("wide", "true", cores=cores)
-            small = Step("small", "true", cores=1, crowd=2)
-            seconds = {"longer": 9, "wide": 8, "c": 3, "b": 2, "a": 1, "small": 0}
-            results, _ = run(*crowd, *longer, small, seconds=seconds)
-        self.assertFalse(any(result.fault for result in results.values()))
-        self.assertEqual(sorted(results, key=lambda name: results[name].began_s), list(seconds))
-        self.assertGreater(results["a"].began_s, min(results[it].began_s + results[it].wall_s for it in "bc"))
+    def test_installing_comes_first_and_its_failure_ends_the_run(self):
+        results, _ = run(Step("other", "true"), Step("install", "sleep 0.3", installs=True))
+        self.assertGreater(results["other"].began_s, 0.3)
+        results, logs = run(Step("other", "true"), Step("install", "false", installs=True))
+        self.assertTrue(results["other"].fault)
+        self.assertEqual(set(logs), {"install"})
 
-    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "it needs two cores")
-    def test_a_background_step_leaves_a_timed_step_its_core_and_gets_it_back(self):
-        cores = len(os.sched_getaffinity(0))
-        with tempfile.TemporaryDirectory() as folder:
-            lend = f"until [ $(nproc) = {cores - 1} ]; do sleep 0.1; done; taskset -p $$; touch {folder}/lent"
-            take_back = f"until [ $(nproc) = {cores} ]; do sleep 0.1; done"
-            borrow = f"until [ -e {folder}/lent ]; do sleep 0.1; done; taskset -p $$"
-            results, logs = run(
-                Step("background", f"timeout --foreground 60 bash -c '{lend}; {take_back}'", in_background=True),
-                Step("timed", f"timeout --foreground 60 bash -c '{borrow}'", cores=1, judges_time=True),
-            )
-        self.assertEqual([result.fault for result in results.values()], [None, None])
-        self.assertEqual(int(logs["background"].split()[-1], 16) & int(logs["timed"].split()[-1], 16), 0)
+    def test_no_short_step_passes_a_longer_one_that_waits_for_cores(self):
+        steps = Step("small", "true", cores=1), Step("wide", "true", cores=1000), Step("longest", "sleep 0.3", cores=1)
+        seconds = {"longest": 9, "wide": 8, "small": 0}
+        results, _ = run(*steps, seconds=seconds)
+        self.assertEqual(sorted(results, key=lambda name: results[name].began_s), list(seconds))
+
+    def test_only_a_failed_step_keeps_the_logs_of_its_nodes(self):
+        write = 'mkdir "$KEPT_LOGS"; echo why > "$KEPT_LOGS/n0.log"'
+        _, logs = run(Step("good", write), Step("bad", f"{write}; false"))
+        self.assertEqual(logs, {"good": "", "bad": "", "bad.logs/kept/n0": "why\n"})
+
+    def test_a_spent_folder_goes_only_in_a_whole_run_and_only_if_its_step_has_passed(self):
+        for command, removes_spent, stays in ("true", True, False), ("false", True, True), ("true", False, True):
+            with tempfile.TemporaryDirectory() as folder:
+                os.mkdir(build := f"{folder}/build")
+                run(Step("a", command, spends=(build,)), removes_spent=removes_spent)
+                self.assertEqual(os.path.exists(build), stays)
+
+    def test_a_step_waits_for_room_in_memory_and_does_not_take_the_disk(self):
+        steps = [Step(name, 'sleep 0.3; dirname "$TMPDIR"', cores=1) for name in "ab"]
+        with mock.patch.object(
+            machine, "has_room_in_memory", side_effect=itertools.chain([True], itertools.repeat(False))
+        ):
+            results, logs = run(*steps, crowd=2)
+        self.assertEqual(set(logs.values()), {f"{machine.MEMORY}\n"})
+        self.assertGreater(results["b"].began_s, results["a"].began_s + 0.3)
+
+
+class Lending(unittest.TestCase):
+    def test_two_threads_of_a_core_go_to_one_step_and_a_large_machine_keeps_two(self):
+        cores = machine.Cores([(core, core + 8) for core in range(8)])
+        loans = [cores.take(3) for _ in range(4)]
+        self.assertEqual(loans, [[(1, 9), (2, 10)], [(3, 11), (4, 12)], [(5, 13), (6, 14)], []])
+        cores.give_back(loans[1])
+        self.assertEqual(cores.take(4), loans[1])
+
+    def test_a_small_machine_gives_all_and_a_crowd_shares_them(self):
+        cores = machine.Cores([(0,), (1,)], crowd=2)
+        self.assertEqual([cores.take(6) for _ in range(3)], [[(0,), (1,)], [(0,), (1,)], []])
 
 
 @mock.patch.dict(os.environ, RUST_TESTS="cargo test")

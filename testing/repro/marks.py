@@ -1,6 +1,6 @@
 """Marks that say where and how a check runs. They go between `@check` and its function.
 
-CI runs every check that has none, and those that are only `alone` or a `guard`. `.ci/nightly` runs all.
+CI runs every check that has none, and those that are only a `guard`. `.ci/nightly` runs all.
 """
 
 from collections import defaultdict
@@ -29,8 +29,6 @@ slow = marking("slow")
 needs_root = marking("needs_root")
 # It needs an earlier release's programs in `$OLD_PROGRAMS`.
 needs_old_programs = marking("needs_old_programs")
-# It holds a wait to a second, so in CI it shares its cores with no other cluster.
-alone = marking("alone")
 # It draws its faults at random, and yet is a step of CI.
 guard = marking("guard")
 

@@ -127,7 +127,6 @@ def give_hall_to_new_node(cluster):
 
 
 @check
-@marks.alone
 def types_tables_move(control):
     """Nothing more is published. A sixth node joins, and is given a hall. The control has no monsters."""
     with Cluster("types_world", flags=FLAGS) as cluster:
