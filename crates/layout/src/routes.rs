@@ -103,6 +103,18 @@ impl Routes {
         Some(hop.shard)
     }
 
+    /// The same for the shard `me`, which does not own `path`, and whose `own` map may say where that has gone.
+    pub fn owner_apart_from(&mut self, me: ShardId, path: &Path, own: Option<&Route>) -> ShardId {
+        match self.owner(path) {
+            Some(guess) if guess != me => guess,
+            _ => {
+                // A shard does not ask itself, so no answer would remove this guess. It would hide all that others say of shorter prefixes.
+                self.correct(me, path, own.cloned());
+                own.map(|own| own.shard).or(self.root).unwrap_or(me)
+            }
+        }
+    }
+
     /// The routes to these shards lead to the root shard from now on.
     pub fn pass_by_retired(&mut self, retired: &RetiredShards) {
         let Some(root) = self.root else { return };

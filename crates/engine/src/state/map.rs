@@ -563,6 +563,32 @@ mod tests {
         assert!(is_reached, "the redirects go round in a circle");
     }
 
+    /// The shard has a new leader since it gave the address away, whose lane has heard only of the move to it.
+    #[test]
+    fn a_shard_whose_lane_has_a_stale_route_to_itself_finds_the_owner() {
+        let (mut maps, mut routes, path) = (founded(), Routes::default(), PATHS[1].parse::<Path>().unwrap());
+        routes.root = Some(ShardId(0));
+        for (epoch, to) in (1..).zip([1, 2, 0]) {
+            let (from, route) = (owner(&maps, &path), Route { prefix: path.clone(), shard: maps[to].me, epoch });
+            let (subtree, mut under_way) = (maps[from].subtree(&path), Vec::new());
+            maps[from].give(route.clone(), &mut Log::default());
+            take_and_tell(&mut maps[to], from, &subtree, epoch, &mut under_way);
+            // Word of the return reaches the last holder, and is lost on its way from there.
+            under_way.into_iter().for_each(|word| _ = deliver(&mut maps, word, &mut Vec::new()));
+            if epoch == 1 {
+                routes.learn(route);
+            }
+        }
+        let is_reached = (0..200).any(|draw| {
+            let map = &maps[routes.owner_apart_from(maps[1].me, &path, maps[1].redirect(&path, draw)).0 as usize];
+            if !map.owns(&path) {
+                routes.correct(map.me, &path, map.redirect(&path, draw).cloned());
+            }
+            map.owns(&path)
+        });
+        assert!(is_reached, "the same shard is asked for ever");
+    }
+
     #[test]
     fn whatever_a_lane_learns_its_routes_pass_by_silent_shards() {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
