@@ -16,6 +16,8 @@ use crate::replay::Replay;
 
 /// The follow-up that carries an [`Undelivered`], as MessagePack, to a sender that has changed owner since it sent that.
 pub const RETURNED: &str = "loom.returned";
+/// The follow-up by which a context asks its owner to delete it.
+pub const RETIRE: &str = "loom.retire";
 /// The code of a follow-up that no build of the cluster can run. It is kept for a later one, and its sender is not told.
 pub const METHOD_REMOVED: &str = "loom.method_removed";
 /// The method of a marker, behind which a context's follow-ups wait for those that it sent from an earlier address.

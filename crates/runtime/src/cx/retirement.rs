@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 
-use loom_engine::{CallKind, Scope};
+use loom_engine::{CallKind, RETIRE, Scope};
 use loom_protocol::{Encoding, Path, Payload};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -15,10 +15,7 @@ use crate::invocation::{Invocation, Mode};
 use crate::link::Link;
 use crate::{Children, Context, Cx, Data};
 
-/// The method of that follow-up.
-pub(crate) const RETIRE: &str = "loom.retire";
-
-/// Its arguments.
+/// The arguments of [`RETIRE`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Retirement {
     pub(crate) child: Path,
@@ -92,9 +89,10 @@ impl Post for Condition<'_> {
     }
 }
 
-/// Runs [`RETIRE`] at the owner of a `C`. If that owner is gone, so is the child.
+/// Runs [`RETIRE`] at the owner of a `C`.
 pub(crate) fn retire<C: Context>(owner: &Scope, retirement: Retirement) -> Invocation {
     let Retirement { child, condition, args, tenure } = retirement;
+    owner.begin(false);
     let name = child.last().map_or("", |(_, name)| name);
     let asker = owner.child(C::KIND, name).filter(|child| tenure.is_none_or(|it| it == owner.tenure_of(child)));
     let holds = match asker.map(|child| Link::new(owner, child)) {

@@ -402,9 +402,10 @@ fn a_retried_dead_letter_reaches_no_namesake_at_an_address_that_has_forgotten_it
         run(world, &[tell("gift"), delete("a")][..1 + usize::from(had_receiver)]);
         (0..3600).for_each(|_| world.advance(Duration::from_secs(1)));
         run(world, &[create("a")]);
-        assert!(!is_retried(world, None, false));
+        let is_bound = !world.dead_letters()[0].is_receiver_unknown;
+        assert_eq!(is_retried(world, None, false), is_bound);
         assert_eq!((call(world, OLD, "read", &json!({})), world.dead_letters().len()), (json!([]), 1));
-        assert!(is_retried(world, None, true));
+        assert!(is_retried(world, OLD.parse().ok().filter(|_| is_bound), true));
         assert_eq!((call(world, OLD, "read", &json!({})), world.dead_letters().len()), (json!(["gift"]), 0));
     }
 }

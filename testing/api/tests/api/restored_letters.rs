@@ -5,6 +5,7 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{START_MS, Value as Json, json};
 use loom_engine::{DeadLetter, Remedy, Standalone};
+use loom_layout::addressee::Postmark;
 use loom_layout::layout::CellKind;
 use loom_layout::records::{Pending, Record};
 use loom_protocol::backup::{self, Extent, Import, Part, Restore};
@@ -489,8 +490,7 @@ fn a_restored_follow_up_reaches_no_namesake_of_a_receiver_that_was_deleted_befor
 }
 
 /// The world as it comes back from a backup of an earlier release.
-fn restored_without_arrivals(inn: &mut Inn) -> Inn {
-    let mut backup = inn.back_up("/");
+fn restored_without_arrivals(inn: &Inn, mut backup: Backup) -> Inn {
     for part in &mut backup.parts {
         let (mut rest, mut kept) = (&part.cells[..], Vec::new());
         while !rest.is_empty() {
@@ -499,7 +499,7 @@ fn restored_without_arrivals(inn: &mut Inn) -> Inn {
                 CellKind::RestoredArrival => None,
                 CellKind::FollowUp => {
                     let mut pending = Pending::from_cell(value).unwrap();
-                    let sent = pending.ties.addressee.postmark().unwrap().clone();
+                    let sent = Postmark { event: 1, clock: 1, unix_ms: pending.at, ..Postmark::default() };
                     pending.ties.addressee = loom_engine::Addressee::AsOf(Box::new(sent));
                     Some(postcard::to_stdvec(&pending).unwrap())
                 }
@@ -523,19 +523,25 @@ fn restored_without_arrivals(inn: &mut Inn) -> Inn {
 fn a_follow_up_in_a_backup_without_arrivals_reaches_no_namesake() {
     let mut fresh = with_coin_under_way();
     fresh.wait(100);
-    assert_eq!(restored_without_arrivals(&mut fresh).coins(BX), 1);
+    let backup = fresh.back_up("/");
+    assert_eq!(restored_without_arrivals(&fresh, backup).coins(BX), 1);
 
     for forgets_by_restore in [false, true] {
         let mut inn = with_coin_under_way();
+        let sender = inn.back_up("/").parts.into_iter().find(|part| part.context.as_str() == A).unwrap();
         inn.delete(BX);
         if forgets_by_restore {
             inn = inn.successor(Some(A));
         } else {
             inn.wait(3600);
-            assert!(inn.world.dead_letters().is_empty(), "the follow-up is still under way");
         }
         inn.create(BX);
-        let mut inn = restored_without_arrivals(&mut inn);
+        let mut backup = inn.back_up("/");
+        if !forgets_by_restore {
+            // That release did not know the receiver, and still had the follow-up under way.
+            *backup.parts.iter_mut().find(|part| part.context.as_str() == A).unwrap() = sender;
+        }
+        let mut inn = restored_without_arrivals(&inn, backup);
         assert_eq!(inn.coins(BX), 0, "forgotten by a restore: {forgets_by_restore}");
         assert!(inn.letter().is_receiver_unknown);
         inn.retry(&["--to-occupant"]).unwrap();
