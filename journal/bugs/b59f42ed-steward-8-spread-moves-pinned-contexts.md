@@ -5,6 +5,7 @@
 Found by a model that wrote none of the code, on real nodes, with no fault.
 
 **How it shows.** After `loom rules town pin n0`, `loom spread` moves whole regions. Half a minute later, eight of twelve idle towns are still on other nodes.
+A pin that is set for a kind also leaves its idle contexts where they are: none of 30 had moved after 20 s.
 
 **Promise.** P59: pins and rules of placement hold.
 
