@@ -20,7 +20,7 @@ def round_trips(is_plain):
         bindings = cluster.folder / "Game.cs"
         code, output = cluster.command("generate", "csharp", "--out", bindings)
         require(code == 0, f"loom generate: {output}")
-        program = mono_program(bindings, SHIMS / "RoundTrips.cs")
+        program = mono_program(bindings, SHIMS / "typed/RoundTrips.cs")
         arguments = [addresses_of(cluster)[0], cluster.folder / "keys/node.pem", cluster.server]
         lines = subprocess.run([*program, *arguments], capture_output=True, text=True, timeout=40).stdout.splitlines()
     require(lines, "nothing was tried")
