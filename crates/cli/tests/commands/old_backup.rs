@@ -96,11 +96,27 @@ pub(crate) fn a_series_of_format_9b_is_restored_with_its_visits_feed_tables_and_
 }
 
 pub(crate) fn one_of_format_9b_is_restored_with_its_bans_and_marked_work() {
+    check_treasury(treasury::Written::Format9b, "format-9b/treasury.backup");
+}
+
+pub(crate) fn one_of_format_10_is_restored_with_all_that_it_held() {
+    check_archive("format-10/archive.backup");
+}
+
+pub(crate) fn a_series_of_format_10_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    check_tavern("format-10");
+}
+
+pub(crate) fn one_of_format_10_is_restored_with_its_bans_and_marked_work() {
+    check_treasury(treasury::Written::Format10, "format-10/treasury.backup");
+}
+
+fn check_treasury(written: treasury::Written, file: &str) {
     let (_cluster, shell) = start("treasury");
-    shell.says(&format!("restore {}", old_file("format-9b/treasury.backup")), "Restored");
+    shell.says(&format!("restore {}", old_file(file)), "Restored");
     let call = |to: &str, event: &str, args| shell.json(&format!("call {to} {event} {args}"))["ok"].take();
     let list = |name: &str| shell.json(name)[name.replace('-', "_")].take();
-    treasury::assert_all_is_there(call, list, &|expected, read| {
+    treasury::assert_all_is_there(written, call, list, &|expected, read| {
         let began = Instant::now();
         while read() != expected && began.elapsed() < Duration::from_secs(60) {
             std::thread::sleep(Duration::from_millis(50));

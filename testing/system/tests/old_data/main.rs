@@ -267,14 +267,37 @@ fn the_visits_feed_tables_and_travelling_mail_of_format_9b_go_on() {
 
 #[test]
 fn the_bans_rules_and_marked_work_of_format_9b_are_kept() {
-    let folder = unpack_forked("format-9b/treasury.tar.gz", 5);
+    assert_treasury_is_kept(treasury::Written::Format9b, unpack_forked("format-9b/treasury.tar.gz", 5));
+}
+
+#[test]
+fn a_lone_node_of_format_10_opens_with_all_that_it_held() {
+    assert_archive_opens(&unpack_forked("format-10/one-node.tar.gz", 1), 1);
+}
+
+#[test]
+fn five_nodes_of_format_10_open_with_all_that_they_held() {
+    assert_archive_opens(&unpack_forked("format-10/five-nodes.tar.gz", 5), 5);
+}
+
+#[test]
+fn the_visits_feed_tables_and_travelling_mail_of_format_10_go_on() {
+    assert_tavern_goes_on(&unpack_forked("format-10/tavern.tar.gz", 5));
+}
+
+#[test]
+fn the_bans_rules_and_marked_work_of_format_10_are_kept() {
+    assert_treasury_is_kept(treasury::Written::Format10, unpack_forked("format-10/treasury.tar.gz", 5));
+}
+
+fn assert_treasury_is_kept(written: treasury::Written, folder: TempDir) {
     let mut cluster = LocalCluster::start_unfounded(options(&folder, 5, "treasury")).unwrap();
     for _ in 0..2 {
         cluster.await_health().unwrap();
         answers(&folder).iter().for_each(|answer| assert_retry_gets_first_reply(&cluster, answer));
         let list = |name: &str| ask(&cluster, &format!("/v1/{name}"), None)[name.replace('-', "_")].take();
         let call = |to: &str, event: &str, args| call(&cluster, to, event, args)["ok"].take();
-        treasury::assert_all_is_there(call, list, &|expected, read| await_value(expected, read));
+        treasury::assert_all_is_there(written, call, list, &|expected, read| await_value(expected, read));
         let rules = list("rules");
         assert_eq!(
             [sorted(&rules, "/target"), sorted(&rules, "/place")],

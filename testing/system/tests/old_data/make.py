@@ -313,7 +313,7 @@ def undo_a_strike(cluster: Cluster, label: str) -> None:
     cluster.call(far, "fit_latch")
     letters = cluster.ask(f"/v1/dead-letters?context={town}")["dead_letters"]
     [letter] = (letter for letter in letters if letter["args"].get("coin") == "let across")
-    cluster.loom("dead-letters", "retry", "--even-if-applied", letter["id"])
+    cluster.loom("dead-letters", "retry", "--even-if-applied", "--to-occupant", letter["id"])
 
     cluster.loom("ban", f"banned-{label}")
     cluster.loom("ban", f"suspended-{label}", "--for=10000d")
@@ -332,8 +332,9 @@ def make_treasury() -> None:
             cluster.call("/", "found", town="port")
             cluster.pin("/town:port", "n1")
             cluster.ask("/v1/rules", {"target": "purse", "place": "with_owner"})
-            for place in "free", "default":
-                cluster.ask("/v1/rules", {"target": "town", "place": place})
+            cluster.ask("/v1/rules", {"target": "town", "place": "free"})
+            version = cluster.ask("/v1/rules?target=town")["version"]
+            cluster.ask("/v1/rules", {"target": "town", "place": "default", "version": version})
             for event in "open", "close":
                 cluster.call("/town:port", event, purse="reused")
             while not any(b"first incarnation" in log.read_bytes() for log in cluster.folder.glob("data/n1/log/*")):

@@ -7,8 +7,16 @@ const ROUNDS: [&str; 2] = ["checkpointed", "logged"];
 /// Asks again until the answer is this one.
 type Settles<'a> = &'a dyn Fn(Value, &dyn Fn() -> Value);
 
+/// The release that wrote the fixture.
+#[derive(Clone, Copy)]
+pub(crate) enum Written {
+    Format9b,
+    Format10,
+}
+
 /// `call` gives the result of an event. `list` gives the rows of an operator's listing.
 pub(crate) fn assert_all_is_there(
+    written: Written,
     call: impl Fn(&str, &str, Value) -> Value,
     list: impl Fn(&str) -> Value,
     settles: Settles<'_>,
@@ -38,9 +46,13 @@ pub(crate) fn assert_all_is_there(
         ]
     });
     settles(in_order(letters), &|| rows("dead-letters", &["/sender", "/to", "/args/coin", "/code", "/may_be_applied"]));
-    // Their marks don't say whose sending was undone.
-    let marks = rows("dead-letters", &["/may_be_applied", "/may_be_undone"]);
-    assert!(marks.as_array().unwrap().iter().all(|marks| marks[0] == marks[1]), "{marks}");
+    let marks = rows("dead-letters", &["/may_be_applied", "/may_be_undone", "/undone", "/args/coin"]);
+    let is_right = |marks: &Value| match written {
+        // Their marks don't say whose sending was undone.
+        Written::Format9b => marks[0] == marks[1],
+        Written::Format10 => marks[1] == false && marks[2] == marks[3].to_string().contains("undone"),
+    };
+    assert!(marks.as_array().unwrap().iter().all(is_right), "{marks}");
 
     let tasks = ROUNDS.into_iter().flat_map(|round| {
         let town = format!("/town:{round}");
@@ -51,11 +63,15 @@ pub(crate) fn assert_all_is_there(
         assert_eq!(call(&format!("/town:{round}"), "scanned", json!({})), json!([]));
     }
 
+    let ends: [u64; 2] = match written {
+        Written::Format9b => [2_599_689_743_462, 2_599_689_835_801],
+        Written::Format10 => [2_599_689_746_181, 2_599_689_839_737],
+    };
     let bans = json!([
         ["banned-checkpointed", null],
         ["banned-logged", null],
-        ["suspended-checkpointed", 2_599_689_743_462_u64],
-        ["suspended-logged", 2_599_689_835_801_u64],
+        ["suspended-checkpointed", ends[0]],
+        ["suspended-logged", ends[1]],
     ]);
     settles(bans, &|| rows("bans", &["/subject", "/until"]));
 }
