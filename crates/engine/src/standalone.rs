@@ -25,7 +25,7 @@ use crate::background::{DeadLetter, ParkedTask, TimerEntry};
 use crate::builds::Builds;
 use crate::engine::Settings;
 use crate::message::{
-    AdminOp, BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response,
+    AdminOp, BetweenShards, FromGateway, GatewayId, Incoming, Outgoing, Purpose, Request, RequestId, Response, Sender,
     ToGateway, Watch,
 };
 use crate::routes::Routes;
@@ -346,7 +346,7 @@ impl Standalone {
         for _ in 0..MAX_ROUNDS {
             while let Some((from, to, message)) = self.messages.pop_front() {
                 let place = self.place_of(to);
-                self.deliver(place, Incoming::Shard(from, message));
+                self.deliver(place, Incoming::Shard(Sender::behind(from), message));
             }
             for place in std::mem::take(&mut self.busy) {
                 self.turn(place);
@@ -415,7 +415,7 @@ impl Standalone {
 
     fn send_follow_up(&mut self, from: ShardId, request: Rc<Request>) {
         let owner = self.owner(request.home());
-        self.deliver(owner, Incoming::Shard(from, BetweenShards::FollowUp(request)));
+        self.deliver(owner, Incoming::Shard(Sender::behind(from), BetweenShards::FollowUp(request)));
     }
 
     /// Takes in what a shard has just done.

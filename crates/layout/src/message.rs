@@ -38,8 +38,27 @@ pub struct GatewayId(pub NodeId, pub LaneKey);
 pub enum Incoming {
     /// From a gateway.
     Gateway(GatewayId, FromGateway),
-    /// From the engine of this shard.
-    Shard(ShardId, BetweenShards),
+    /// From the engine of a shard.
+    Shard(Sender, BetweenShards),
+}
+
+/// The shard from which a message comes, and how far it had come when that left. Its receiver catches up before it reads on, so no
+/// message can let an event see another's effect and yet get a lower stamp, or read older tables.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sender {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its clock.
+    pub clock: u64,
+    /// The revision of the shared tables that is in effect there.
+    pub revision: u64,
+}
+
+impl Sender {
+    /// A shard that has no news for anybody.
+    pub fn behind(shard: ShardId) -> Self {
+        Self { shard, clock: 0, revision: 0 }
+    }
 }
 
 impl Incoming {

@@ -2,7 +2,7 @@
 //!
 //! Every shard keeps asking the owner of `/`, and fetches a new revision a piece at a time. The revision takes effect once all the
 //! shards that have asked lately have it. That is only to spare events a wait. What makes it right is that the
-//! [floor](crate::state::shared) goes with every call between shards and with every move, as the clock does.
+//! [floor](crate::state::shared) goes with every message between shards, as the clock does.
 //!
 //! The root hands out one revision at a time, in a *round*. What is published meanwhile waits for the next round, so that every
 //! fetch ends, however fast the root publishes.
@@ -186,7 +186,7 @@ impl Distribution {
                     self.ask_at = core.now.moment + take_in(core, from, answer, waiting);
                 }
             }
-            Sharing::Floor(floor) => raise_floor(core, floor),
+            Sharing::Floor => {}
         }
         None
     }

@@ -16,7 +16,7 @@ pub(super) fn align(core: &mut Core, job: &mut Job) -> bool {
     let is_behind = is_behind && !crate::planted::is_planted(crate::planted::Bug::MixedRevisions);
     let outdated = job.attempt_id().filter(|_| is_behind && job.admin_op() != Some(&AdminOp::Backup));
     if let Some(attempt) = outdated.filter(|attempt| attempt.shard != core.shard) {
-        core.outbox.to_shard(attempt.shard, BetweenShards::Sharing(Box::new(Sharing::Floor(floor))));
+        core.outbox.to_shard(attempt.shard, BetweenShards::Sharing(Box::new(Sharing::Floor)));
     }
     outdated.is_none()
 }

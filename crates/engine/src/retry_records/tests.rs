@@ -210,7 +210,7 @@ impl Shard {
         for outgoing in std::mem::take(self.engine.outbox()) {
             match outgoing {
                 Outgoing::Shard(_, message) => {
-                    self.engine.handle(self.now, Incoming::Shard(SHARD, message));
+                    self.engine.handle(self.now, Incoming::Shard(self.engine.as_sender(), message));
                     is_busy = true;
                 }
                 Outgoing::Gateway(_, ToGateway::Response(_, Response::Done(outcome))) => outcomes.push(outcome),
@@ -490,7 +490,7 @@ fn an_ack_frees_the_floors_at_any_number_of_homes_and_their_calls_stay_expired()
 #[test]
 fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
     use crate::expiry::{Expiry, Floor};
-    use crate::message::{AttemptId, BetweenShards, Offer, Resolution, Seal};
+    use crate::message::{AttemptId, BetweenShards, Offer, Resolution, Seal, Sender};
 
     let (mut shard, source) = (roomy(), ShardId(0x200));
     let (old, attempt) = (call("c", 1, 0, 0).to(1).at(START_MS), AttemptId { shard: source, term: Term(1), number: 1 });
@@ -498,7 +498,7 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
     state.map.give(crate::Route { prefix: old.to.clone(), shard: source, epoch: 1 }, &mut state.log);
     shard.settle();
     let send = |shard: &mut Shard, message| {
-        shard.engine.handle(shard.now, Incoming::Shard(source, message));
+        shard.engine.handle(shard.now, Incoming::Shard(crate::Sender::behind(source), message));
         shard.engine.work(shard.now, true);
         std::mem::take(shard.engine.outbox())
     };

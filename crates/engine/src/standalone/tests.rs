@@ -23,7 +23,7 @@ use loom_protocol::{CallError, Role, Stamp};
 
 use super::*;
 use crate::intake::Intake;
-use crate::message::{Allowance, Allowances, SendingNumber};
+use crate::message::{Allowance, Allowances, Sender, SendingNumber};
 use crate::state::layout::{self, EXISTS};
 use crate::{
     AttemptId, BetweenShards, CallRef, Committed, Engine, EventFacts, Failure, FieldId, IntentId, JobId, Mode,
@@ -246,7 +246,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
         };
         world.shards[0]
             .engine
-            .handle(world.now, Incoming::Shard(coordinator, BetweenShards::Prepare(Box::new(prepare))));
+            .handle(world.now, Incoming::Shard(Sender::behind(coordinator), BetweenShards::Prepare(Box::new(prepare))));
         settle(&mut world);
     }
     let intents = crate::state::read_table(&world.shards[0].pages, layout::INTENTS_PAGE).unwrap();
@@ -263,9 +263,10 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 apply: vec![IntentId(number)],
                 revision: 0,
             };
-            world.shards[0]
-                .engine
-                .handle(world.now, Incoming::Shard(coordinator, BetweenShards::Resolve(Box::new(resolution))));
+            world.shards[0].engine.handle(
+                world.now,
+                Incoming::Shard(Sender::behind(coordinator), BetweenShards::Resolve(Box::new(resolution))),
+            );
         }
         assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
         settle(&mut world);
@@ -457,7 +458,7 @@ impl Swamp {
             number: None,
             ..like.clone()
         };
-        let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUp(Rc::new(request.clone())));
+        let message = Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::FollowUp(Rc::new(request.clone())));
         self.world.shards[0].engine.handle(self.world.now, message);
         request
     }

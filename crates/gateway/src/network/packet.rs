@@ -39,7 +39,7 @@ pub enum Envelope {
     ToGateway(ShardId, ToGateway),
     /// From one shard's engine to another's. It is dropped unless the receiver has heard of its `authors`. It was sent `after`
     /// that commit.
-    Between { from: ShardId, to: ShardId, message: BetweenShards, authors: Authors, after: Commit },
+    Between { from: loom_engine::Sender, to: ShardId, message: BetweenShards, authors: Authors, after: Commit },
     /// Asks a replica who leads its shard, and perhaps for the shard's map.
     Lookup { shard: ShardId, with_map: bool },
     /// What a replica knows of its shard. It answers a lookup, or an envelope for an engine that is not here.
@@ -335,8 +335,9 @@ mod tests {
         assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
+        let from = loom_engine::Sender { shard, clock: 20, revision: 21 };
         let between =
-            |message| Envelope::Between { from: shard, to, message, authors: Authors::new(), after: Commit::default() };
+            |message| Envelope::Between { from, to, message, authors: Authors::new(), after: Commit::default() };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
         let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let allowances =
@@ -353,8 +354,8 @@ mod tests {
             (response(Response::Declined(Duration::from_secs(7))), &[2, 5, 0, 6, 4, 7, 0]),
             (response(Response::Misnumbered(7)), &[2, 5, 0, 6, 5, 7]),
             (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6, 1]),
-            (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1, 0, 0, 0]),
-            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 15, 5, 7, 8, 9, 0, 0, 0]),
+            (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 20, 21, 6, 7, 5, 7, 8, 1, 0, 0, 0]),
+            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 20, 21, 6, 15, 5, 7, 8, 9, 0, 0, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
             (Envelope::Control(Box::new(Message::EndProbation(shard))), &[6, 4, 5]),

@@ -12,8 +12,8 @@ pub enum Sharing {
     Ask(SharingAsk),
     /// Answers the question with this token.
     Answer(u64, SharingAnswer),
-    /// This revision has taken effect at the sender.
-    Floor(u64),
+    /// Says nothing but what [every message](super::Sender) does.
+    Floor,
 }
 
 /// See [`Sharing::Ask`].

@@ -20,7 +20,7 @@ use super::frame::{self, Frame, HEADER_BYTES};
 const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. Nodes of different versions refuse each other. Earlier releases admit an
 /// adjacent one, so there have been no even versions.
-pub const VERSION: u16 = 31;
+pub const VERSION: u16 = 33;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -175,7 +175,7 @@ mod tests {
     fn the_format_is_pinned() {
         let header = [20, 0, 0, 0, 2, 243, 159, 94, 0, 0];
         let body = b"\x02n1\x09\x03a:1\x01\x01\x05\0\x01\x01\x07\0\x01\0\x02\x08";
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x1f\0"[..], &header, body].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x21\0"[..], &header, body].concat());
     }
 
     #[tokio::test]

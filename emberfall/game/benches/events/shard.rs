@@ -193,6 +193,7 @@ impl Shard {
                 }
             }
         }
+        let sender = self.engine.as_sender();
         for message in self.engine.outbox().drain(..) {
             match message {
                 Outgoing::Gateway(_, ToGateway::Response(id, Response::Done(Outcome::Ok(stamp, result)))) => {
@@ -205,7 +206,7 @@ impl Shard {
                     note(why.message.as_bytes());
                     counts.1 += 1;
                 }
-                Outgoing::Shard(shard, message) => own.push(Incoming::Shard(shard, message)),
+                Outgoing::Shard(_, message) => own.push(Incoming::Shard(sender, message)),
                 _ => {}
             }
         }

@@ -338,3 +338,16 @@ fn the_later_of_two_overlapping_events_at_a_context_sees_no_older_revision() -> 
     assert_eq!(outcomes.each_ref().map(result), [300, 400]);
     Ok(())
 }
+
+#[test]
+fn a_shard_that_has_lost_its_idle_time_reads_a_table_at_a_later_stamp_than_its_publishing() -> Verdict {
+    let mut town = town(1)?;
+    town.run_for(ms(20_000))?;
+    town.cluster.kill(1);
+    town.run_for(ms(1000))?;
+    let published = town.call(("/", "set_price", json!({"copper": 400})))?;
+    town.run_for(ms(4000))?;
+    let read = town.call((NORTH, "price", json!({})))?;
+    assert!(result(&read) == 400 && stamp(&read) > stamp(&published), "{published:?}, and then {read:?}");
+    Ok(())
+}

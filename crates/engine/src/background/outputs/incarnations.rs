@@ -7,8 +7,6 @@
 //! An empty path that never had an output is forgotten in time. So that no number is used twice there, a path without a count
 //! starts at [`State::first_incarnation`], which is above all that the shard has forgotten, or any that gave it a subtree.
 
-use std::time::Duration;
-
 use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 
@@ -23,8 +21,6 @@ use crate::state::layout::{
 };
 use crate::state::{Slot, State};
 
-/// An end is kept for at least as long as the outputs before it, however short the retry window is.
-const KEPT_FOR: Duration = Duration::from_secs(120);
 /// A path keeps as many ends as it is promised to keep outputs.
 const MAX_KEPT: u64 = 65_536;
 const MAX_FORGOTTEN_AT_ONCE: usize = 4096;
@@ -125,13 +121,13 @@ impl Incarnations {
         Incarnation { number, first, end }
     }
 
-    /// Forgets the ends from before the Unix ms `cutoff`. An idle shard's clock stands still, and `old_below` makes up for that.
+    /// Forgets the ends from before the Unix ms `cutoff` that are as old as [outputs get](super::ageing), however short the retry
+    /// window is. The shard's clock leaps, so it only orders them: the difference of two readings is no age.
     pub(in crate::background) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64, old_below: u64) {
         let oldest = self.0.oldest;
         for _ in (self.0.oldest..self.0.current).take(MAX_FORGOTTEN_AT_ONCE) {
             let Ending { unix_ms, shard_clock, .. } = record(state, slot, self.0.oldest);
-            let age = Duration::from_nanos(state.totals.clock.saturating_sub(shard_clock));
-            if unix_ms >= cutoff || age < KEPT_FOR && shard_clock >= old_below {
+            if unix_ms >= cutoff || shard_clock >= old_below {
                 break;
             }
             self.forget_oldest(state, slot);

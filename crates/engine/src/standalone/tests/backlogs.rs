@@ -88,7 +88,7 @@ fn scatter(receivers: u32, delay: Duration) -> (usize, usize) {
         world.now.moment = world.now.moment + Duration::from_millis(10);
         while let Some((_, id)) = on_the_way.pop_front_if(|(due, _)| *due <= world.now.moment) {
             let response = Response::Done(Outcome::Ok(Stamp::default(), args(&())));
-            let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUpResponse(id, response));
+            let message = Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::FollowUpResponse(id, response));
             world.shards[0].engine.handle(world.now, message);
         }
     }
@@ -118,7 +118,7 @@ fn follow_ups_sent(world: &mut Standalone) -> Vec<Rc<Request>> {
 
 fn answer(world: &mut Standalone, request: &Request, outcome: Outcome) {
     let message = BetweenShards::FollowUpResponse(request.id, Response::Done(outcome));
-    world.shards[0].engine.handle(world.now, Incoming::Shard(ROOT_SHARD, message));
+    world.shards[0].engine.handle(world.now, Incoming::Shard(Sender::behind(ROOT_SHARD), message));
 }
 
 #[test]
@@ -197,7 +197,7 @@ fn repeat_while_queued(ids: impl Iterator<Item = u64>) -> (Vec<u64>, BTreeSet<u6
             arrived_ms: at,
             number: None,
         };
-        engine.handle(now, Incoming::Shard(ShardId(0x200), BetweenShards::FollowUp(Rc::new(request))));
+        engine.handle(now, Incoming::Shard(Sender::behind(ShardId(0x200)), BetweenShards::FollowUp(Rc::new(request))));
         engine.work(now, false);
     }
     let answer = |message| match message {

@@ -130,7 +130,7 @@ pub(super) fn branch(
         spent_before: None,
         wants_provisional: false,
     };
-    hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Prepare(Box::new(prepare))));
+    hand(world, Incoming::Shard(Sender::behind(COORDINATOR), BetweenShards::Prepare(Box::new(prepare))));
     let returned = settle(world).into_iter().find_map(|message| match message {
         Outgoing::Shard(_, BetweenShards::Answer(answer)) => match answer.result {
             crate::PrepareResult::Returned(returned, _) => Some(returned),

@@ -41,7 +41,7 @@ fn race(world: &mut Standalone, first: (&str, u64), second: (&str, u64)) -> Outc
         revision: 0,
         apply: returned.intents.iter().map(|intent| intent.id).collect(),
     };
-    hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Resolve(Box::new(resolution))));
+    hand(world, Incoming::Shard(Sender::behind(COORDINATOR), BetweenShards::Resolve(Box::new(resolution))));
     sent.extend(settle(world));
     let outcome = sent.into_iter().find_map(|message| match message {
         Outgoing::Gateway(_, ToGateway::Response(_, Response::Done(outcome))) => Some(outcome),

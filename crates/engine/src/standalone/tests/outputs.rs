@@ -48,7 +48,7 @@ fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came
         revision: 0,
         apply: vec![returned.intents[0].id],
     };
-    hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
+    hand(&mut world, Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::Resolve(Box::new(resolution))));
     settle(&mut world);
     assert_eq!(Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0])), [1, 2]);
 }
@@ -66,7 +66,7 @@ fn events_wait_once_held_outputs_have_taken_their_part_of_the_disk() {
     assert_eq!(world.shards[0].engine.take_counts().events, 5);
     let stamp = Some(world.shards[0].engine.parts.core.state.tick());
     let resolution = Resolution { attempt, stamp, remainder: None, revision: 0, decided_ms: None, apply };
-    hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
+    hand(&mut world, Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::Resolve(Box::new(resolution))));
     (0..10).for_each(|_| drop(settle(&mut world)));
     let numbers = Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0]));
     assert_eq!(numbers, Vec::from_iter((1..=5).chain([21]).chain(6..=20)));
@@ -104,7 +104,10 @@ fn outputs_that_have_piled_up_are_released_in_order_in_entries_of_bounded_size()
     for (deletes, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, child, resolution) = hold_outputs(deletes);
         for _ in 0..8 {
-            hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution.clone()))));
+            hand(
+                &mut world,
+                Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::Resolve(Box::new(resolution.clone()))),
+            );
             world.shards[0].engine.work(world.now, true);
             let bytes = world.shards[0].engine.unsealed();
             assert!(bytes < Some(20 << 20), "an entry has {bytes:?} bytes");

@@ -95,7 +95,7 @@ fn after_a_timeout_no_handler_misses_its_events_writes() {
             has_timed_out |= matches!(&message, BetweenShards::Prepare(prepare) if prepare.mode == Mode::DryRun);
             let place = world.place_of(to);
             if place != silent {
-                world.deliver(place, Incoming::Shard(from, message));
+                world.deliver(place, Incoming::Shard(Sender::behind(from), message));
             }
         }
         if world.busy.is_empty() {
@@ -116,7 +116,7 @@ fn intent_bytes_of_drain(reads: u8) -> usize {
     let place = world.owner(&queue);
     world.turn(0);
     let (from, _, prepare) = world.messages.pop_front().unwrap();
-    world.deliver(place, Incoming::Shard(from, prepare));
+    world.deliver(place, Incoming::Shard(Sender::behind(from), prepare));
     world.turn(place);
     read_table(&*world.shards[place].engine.parts.core.state.committed, layout::INTENTS_PAGE).unwrap().bytes()
 }
