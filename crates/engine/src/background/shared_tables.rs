@@ -4,6 +4,10 @@
 //! shards that have asked lately have it. That is only to spare events a wait. What makes it right is that the
 //! [floor](crate::state::shared) goes with every message between shards, as the clock does.
 //!
+//! The root gives up on a shard that does not ask, and can't tell it so. So a shard that has not been asking, since its leader is new or
+//! was paused, *doubts* its floor, and its readers wait for an answer. It can't tell a dead root from one that publishes without it,
+//! and no reader is to need the root's shard, so they also go on once the root has been asked in vain.
+//!
 //! The root hands out one revision at a time, in a *round*. What is published meanwhile waits for the next round, so that every
 //! fetch ends, however fast the root publishes.
 
@@ -28,6 +32,10 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 const ASK_SOON: Duration = Duration::from_millis(50);
 /// A shard that has not asked for this long delays no revision.
 const PATIENCE: Duration = Silence::Stuck.after();
+/// A new leader of the root's shard waits only so long to hear from every shard. One that has not asked for as long is in doubt.
+const LEAST_PATIENCE: Duration = ASK_EVERY.saturating_mul(2);
+/// The readers of a shard that is in doubt wait so long for a silent root.
+const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 const PIECE_BYTES: usize = 32 << 10;
 /// So that many shards that fetch at once don't delay the root's own events.
 const PIECES_PER_BATCH: usize = 8;
@@ -35,8 +43,10 @@ const PIECES_PER_BATCH: usize = 8;
 #[derive(Default)]
 pub(crate) struct Distribution {
     ask_at: Moment,
-    /// The token of the question that is out, and the latest job that waited when it was first sent.
-    asked: Option<(u64, Option<JobId>)>,
+    asked: Option<Question>,
+    /// When the shard will be in doubt, unless it asks again.
+    lapses_at: Moment,
+    in_doubt_since: Option<Moment>,
     /// The latest job that has had a question sent at once.
     hurried_for: Option<JobId>,
 
@@ -50,6 +60,16 @@ pub(crate) struct Distribution {
     round: Round,
     /// The root's upgrade is not tried again before this.
     upgrade_at: Moment,
+}
+
+/// The question that is out. A repeat keeps its token, or a root that is slower than the repeats would never be heard.
+#[derive(Clone, Copy)]
+struct Question {
+    token: u64,
+    /// When it was first sent, and the latest job that had waited by then.
+    sent: Moment,
+    waiting: Option<JobId>,
+    needs_proof: bool,
 }
 
 #[derive(Default)]
@@ -150,20 +170,65 @@ impl Distribution {
         let (now, waiting) = (core.now.moment, core.state.shared.latest_asker);
         let is_urgent = self.asked.is_none() && std::mem::replace(&mut self.hurried_for, waiting) != waiting;
         if now >= self.ask_at || is_urgent {
-            self.ask_at = now + ASK_EVERY;
-            // A repeated question keeps its token, or a root that is slower than the repeats would never be heard.
-            let (token, waiting) = *self.asked.get_or_insert_with(|| (core.random.next_u64(), waiting));
+            self.note_asking(core);
             let tables = &mut core.state.shared;
+            let is_in_doubt = tables.floor() > 0 && self.in_doubt_since.is_some();
+            self.ask_at = now + if is_in_doubt { ASK_SOON } else { ASK_EVERY };
+            let Question { token, needs_proof, .. } = *self.asked.get_or_insert_with(|| {
+                let needs_proof = is_in_doubt || waiting > tables.latest_told;
+                Question { token: core.random.next_u64(), sent: now, waiting, needs_proof }
+            });
             let ask = SharingAsk {
                 token,
                 floor: tables.floor(),
                 held: tables.latest().unwrap_or(0),
                 editions: tables.editions().keys().copied().collect(),
                 partial: tables.partial.as_ref().map(|partial| (partial.id, partial.last_key().to_vec().into())),
-                needs_proof: tables.floor() == 0 && waiting > tables.latest_told,
+                needs_proof,
                 needs_version: std::mem::take(&mut tables.needs_upgrade).then_some(core.builds.root.version),
             };
             core.outbox.to_shard(core.likely_owner(&Path::root()), message(Sharing::Ask(ask)));
+        }
+    }
+
+    /// The way to `shard` is new. If the root is there, it may have given up on questions that did not reach it.
+    pub(crate) fn hurry(&mut self, core: &mut Core, shard: ShardId) {
+        let now = core.now.moment;
+        if let Some(question) = self.asked.filter(|_| core.likely_owner(&Path::root()) == shard) {
+            self.ask_at = now;
+            if now - question.sent >= LEAST_PATIENCE {
+                (self.asked, self.lapses_at, core.state.shared.confirmed_until) = (None, now, now);
+            }
+        }
+    }
+
+    fn note_asking(&mut self, core: &mut Core) {
+        let now = core.now.moment;
+        if std::mem::replace(&mut self.lapses_at, now + LEAST_PATIENCE) <= now {
+            self.in_doubt_since = Some(now);
+        }
+        self.in_doubt_since.take_if(|since| now - *since >= LONGEST_DOUBT);
+        self.confirm_unless_in_doubt(core);
+    }
+
+    /// The root has answered, so the floor is at least what the root's was after the question had left.
+    fn note_answer(&mut self, core: &mut Core, Question { sent, waiting, .. }: Question) {
+        let tables = &mut core.state.shared;
+        if tables.floor() > 0 && waiting > tables.latest_told {
+            tables.latest_told = waiting;
+            core.release(Blocker::Tables);
+        }
+        self.in_doubt_since.take_if(|since| *since <= sent);
+        self.confirm_unless_in_doubt(core);
+    }
+
+    fn confirm_unless_in_doubt(&self, core: &mut Core) {
+        if self.in_doubt_since.is_none() {
+            let was_confirmed = core.state.shared.is_confirmed();
+            core.state.shared.confirmed_until = self.lapses_at;
+            if !was_confirmed {
+                core.release(Blocker::Tables);
+            }
         }
     }
 
@@ -182,8 +247,12 @@ impl Distribution {
                 return upgrade;
             }
             Sharing::Answer(token, answer) => {
-                if let Some((_, waiting)) = self.asked.take_if(|(asked, _)| *asked == token) {
-                    self.ask_at = core.now.moment + take_in(core, from, answer, waiting);
+                if let Some(question) = self.asked.take_if(|asked| asked.token == token) {
+                    let is_from_root = !matches!(answer, SharingAnswer::NotHere(_));
+                    self.ask_at = core.now.moment + take_in(core, from, answer, question.waiting);
+                    if is_from_root {
+                        self.note_answer(core, question);
+                    }
                 }
             }
             Sharing::Floor => {}
@@ -207,9 +276,9 @@ impl Distribution {
             return core.outbox.to_shard(asker, reply(SharingAnswer::NotHere(hint)));
         };
         self.advance_round(core, root, &ask);
-        let (manifest, floor) = (&self.round.revision.manifest, core.state.shared.floor());
+        let manifest = &self.round.revision.manifest;
         if ask.held == manifest.revision {
-            let answer = reply(SharingAnswer::UpToDate { floor, version: manifest.version });
+            let answer = reply(SharingAnswer::UpToDate { version: manifest.version });
             if ask.needs_proof {
                 core.outbox.to_shard_after_commit(asker, answer)
             } else {
@@ -217,7 +286,7 @@ impl Distribution {
             }
         } else if has_turn {
             let piece = self.round.piece_for(&ask, core.state.records(root));
-            let answer = SharingAnswer::Piece { floor, manifest: encode(manifest).into_vec().into(), piece };
+            let answer = SharingAnswer::Piece { manifest: encode(manifest).into_vec().into(), piece };
             core.outbox.to_shard_after_commit(asker, reply(answer));
         } else {
             self.queue.retain(|(other, _)| *other != asker);
@@ -250,7 +319,7 @@ impl Distribution {
     }
 
     fn is_everywhere(&self, now: Moment, revision: u64) -> bool {
-        now - self.asked_since > 2 * ASK_EVERY
+        now - self.asked_since > LEAST_PATIENCE
             && self.askers.values().all(|&(at, held)| held >= revision || now - at > PATIENCE)
     }
 }
@@ -264,8 +333,7 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
             core.routes.borrow_mut().correct(from, &Path::root(), hint);
             ASK_SOON
         }
-        SharingAnswer::UpToDate { floor, version } => {
-            raise_floor(core, floor);
+        SharingAnswer::UpToDate { version } => {
             let (floor, latest) = (core.state.shared.floor(), core.state.shared.latest());
             if floor == 0 && waiting > core.state.shared.latest_told {
                 match latest {
@@ -277,10 +345,7 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
             }
             if latest > Some(floor) { ASK_SOON } else { ASK_EVERY }
         }
-        SharingAnswer::Piece { floor, manifest, piece } if has_capacity => {
-            if core.state.shared.latest() >= Some(floor) {
-                raise_floor(core, floor);
-            }
+        SharingAnswer::Piece { manifest, piece } if has_capacity => {
             let state = &mut *core.state;
             if let Some(TablePiece { edition, cells, is_last }) = piece {
                 let cells = Cells::from_run(&cells).expect("an engine has encoded it");

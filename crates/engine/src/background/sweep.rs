@@ -264,7 +264,8 @@ fn sweep_page(
         outputs.sweep(core, slot, chunk);
     }
     if chunk.is_none() {
-        Incarnations::load(&core.state, slot).sweep(&mut core.state, slot, cutoff, outputs.old_below(&path));
+        let long_past_below = outputs.ageing.long_past_below(&path, core.now.moment);
+        Incarnations::load(&core.state, slot).sweep(&mut core.state, slot, cutoff, long_past_below);
         reclaimer.forget_records(core, slot, slot, cutoff, effort);
     }
     if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {

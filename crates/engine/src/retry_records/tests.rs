@@ -498,7 +498,7 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
     state.map.give(crate::Route { prefix: old.to.clone(), shard: source, epoch: 1 }, &mut state.log);
     shard.settle();
     let send = |shard: &mut Shard, message| {
-        shard.engine.handle(shard.now, Incoming::Shard(crate::Sender::behind(source), message));
+        shard.engine.handle(shard.now, Incoming::Shard(Sender::behind(source), message));
         shard.engine.work(shard.now, true);
         std::mem::take(shard.engine.outbox())
     };

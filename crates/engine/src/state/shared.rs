@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use loom_pages::{Cells, Write};
+use loom_units::Moment;
 
 use super::layout::{Key, decode, encode, join};
 use super::manifest::Manifest;
@@ -107,8 +108,11 @@ pub(crate) struct SharedTables {
     /// Those of the revisions that it holds, and of the one that it is fetching.
     editions: Editions,
     pub(crate) partial: Option<Edition>,
-    /// At floor zero, the world may be a restored one that has tables. So a job reads none only once the root has said so, in answer
-    /// to a question from after the job's start. These are the latest job that waits for that, and the latest that has been told.
+    pub(crate) now: Moment,
+    /// From then on, a later revision may have taken effect without this shard.
+    pub(crate) confirmed_until: Moment,
+    /// A job then reads only once the root has answered a question from after the job's start. So it does at floor zero, where the
+    /// world may be a restored one that has tables. These are the latest job that waits for that, and the latest that has been told.
     pub(crate) latest_asker: Option<JobId>,
     pub(crate) latest_told: Option<JobId>,
     /// The version that the root had when it said so.
@@ -151,6 +155,7 @@ impl SharedTables {
 
     /// A shard in a standalone world is given each revision whole.
     pub(crate) fn provide(&mut self, revision: &Rc<Revision>) {
+        self.confirmed_until = Moment::NEVER;
         if !self.in_effect().is_some_and(|held| Rc::ptr_eq(held, revision)) {
             self.floor = revision.manifest.revision;
             self.held = [(self.floor, revision.clone())].into();
@@ -183,13 +188,18 @@ impl SharedTables {
 
     /// What the job is to read, unless it must wait for that.
     pub(crate) fn revision_for(&mut self, job: JobId) -> Option<Rc<Revision>> {
-        let held = self.in_effect().cloned();
+        let mut held = self.in_effect().cloned();
         if held.is_none() && self.floor == 0 {
-            self.latest_asker = self.latest_asker.max(Some(job));
-            let manifest = Manifest::new(None, self.told_version);
-            return Revision::assemble(manifest, &self.editions).filter(|_| Some(job) <= self.latest_told);
+            held = Revision::assemble(Manifest::new(None, self.told_version), &self.editions);
+        } else if self.is_confirmed() {
+            return held;
         }
-        held
+        self.latest_asker = self.latest_asker.max(Some(job));
+        held.filter(|_| Some(job) <= self.latest_told)
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.now < self.confirmed_until
     }
 
     /// Has a revision take effect here. If the shard lacks it but has a later one, that one does. Returns whether the floor rose.

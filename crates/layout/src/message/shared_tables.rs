@@ -27,7 +27,7 @@ pub struct SharingAsk {
     pub editions: Vec<u64>,
     /// The edition of which it has a part, and the last key of that.
     pub partial: Option<(u64, ByteBuf)>,
-    /// An event waits to hear whether anything has been published at all.
+    /// The answer is to come from a shard that still owns `/`, since events would wait without one.
     pub needs_proof: bool,
     /// A reader waits for the root to be upgraded to this version.
     pub needs_version: Option<u32>,
@@ -40,15 +40,11 @@ pub enum SharingAnswer {
     NotHere(Option<Route>),
     /// The asker has the revision that is being handed out. If it needs proof, this is sent after commit.
     UpToDate {
-        /// The revision in effect.
-        floor: u64,
         /// The root's version.
         version: u32,
     },
     /// More of the revision that is being handed out. It is sent after commit.
     Piece {
-        /// The revision in effect.
-        floor: u64,
         /// The encoded manifest of the one that is handed out.
         manifest: ByteBuf,
         /// None if the asker has all its editions.

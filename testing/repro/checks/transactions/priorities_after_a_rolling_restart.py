@@ -6,7 +6,6 @@ import threading
 import time
 
 import lab
-import marks
 from lab import check, is_ok, poll, require
 from support.record_world import FLAGS, facts, run
 
@@ -50,7 +49,6 @@ def bid_past_the_crowd(cluster, lone, crowd):
 
 
 @check
-@marks.open_bug("ledger-5")
 def ledger_event_starves_after_a_rolling_restart(control):
     """P23, P48. Five nodes tolerate two losses. Two rooms are idle for 10 s, and their nodes are then restarted one
     after the other, by SIGTERM. Eight players at one room keep bidding for a lot at the other, each with one call in

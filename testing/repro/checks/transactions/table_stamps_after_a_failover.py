@@ -4,13 +4,11 @@
 import time
 
 import lab
-import marks
 from lab import check, poll, require
 from support.record_world import FLAGS, facts, run
 
 
 @check
-@marks.open_bug("ledger-4")
 def ledger_table_is_read_too_early_after_a_handover(control):
     """P18, P19. Five nodes tolerate two losses. A room has been idle for 6 s, and its node is stopped with SIGTERM. The
     root then publishes a table. An event at the room that reads those rows must have a higher stamp. In the control no

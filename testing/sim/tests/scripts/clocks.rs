@@ -422,6 +422,15 @@ fn stamp_of(town: &mut Town, to: &'static str, event: &'static str) -> Result<St
 #[test]
 fn only_events_that_do_not_conflict_have_stamps_against_real_time() -> Verdict {
     let mut town = town(&Shape::of(5), &[NORTH, SOUTH, BELL])?;
+    // The next leaders of these shards lose the time for which they have been idle.
+    for (to, event) in [(SOUTH, "diary"), (BELL, "count")] {
+        let shard = town.shard_of((to, event, json!({})))?;
+        town.run_for(ms(10_000))?;
+        let leader = town.cluster.leader(shard).unwrap();
+        town.cluster.kill(leader);
+        town.cluster.start(leader);
+        town.run_for(ms(5000))?;
+    }
     let mut stamps = Vec::new();
     for _ in 0..20 {
         // Each pull tolls the north tower's bell, on another shard.

@@ -320,8 +320,7 @@ fn the_later_of_two_overlapping_events_at_a_context_sees_no_older_revision() -> 
     town.call(("/", "set_price", json!({"copper": 400})))?;
     town.run_for(ms(2000))?;
     let floors = town.cluster.stop_holding();
-    town.cluster
-        .hold(move |packet| packet.to == 2 && (tells_floor(packet) || carries!(packet, BetweenShards::Answer(_))));
+    town.cluster.hold(|packet| packet.to == 2 && crate::stage::is_between_shards(packet));
 
     let across = call(&town, "south", ("/", "ask_from", json!({"at": SOUTH, "other": NORTH})));
     let across = town.send_once(2, ClientMessage::Call(across));
@@ -330,6 +329,11 @@ fn the_later_of_two_overlapping_events_at_a_context_sees_no_older_revision() -> 
     town.run_for(ms(5))?;
     let local = call(&town, "north", (NORTH, "price", json!({})));
     let local = town.send_once(1, ClientMessage::Call(local));
+    town.run_for(ms(10))?;
+    // Whatever was sent after the answer tells of the later revision, and would have the event start over.
+    let held = town.cluster.stop_holding();
+    town.cluster.hold_if_any(|packet| packet.to == 2 && crate::stage::is_between_shards(packet));
+    town.cluster.release(Vec::from_iter(held.into_iter().find(|packet| carries!(packet, BetweenShards::Answer(_)))));
     town.run_for(ms(10))?;
     town.release_all();
 
@@ -349,5 +353,60 @@ fn a_shard_that_has_lost_its_idle_time_reads_a_table_at_a_later_stamp_than_its_p
     town.run_for(ms(4000))?;
     let read = town.call((NORTH, "price", json!({})))?;
     assert!(result(&read) == 400 && stamp(&read) > stamp(&published), "{published:?}, and then {read:?}");
+    Ok(())
+}
+
+/// The root publishes a price of 400, and gives up on the north tower's shard.
+fn publish_without_north(town: &mut Town) -> Verdict {
+    town.call(("/", "set_price", json!({"copper": 400})))?;
+    town.run_for(ms(6000))?;
+    assert_eq!(ask(town, SOUTH, "price")?, 400);
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_comes_back_reads_no_table_that_was_replaced_meanwhile() -> Verdict {
+    for is_paused in [false, true] {
+        // Each shard has one replica.
+        let mut town = Town::found(&loom_sim::Shape { tolerate: 0, ..loom_sim::Shape::of(3) }, 1)?;
+        town.call(("/", "set_price", json!({"copper": 300})))?;
+        town.run_for(ms(4000))?;
+        spread(&mut town)?;
+        if is_paused {
+            town.cluster.set_paused(1, true)
+        } else {
+            town.cluster.kill(1)
+        }
+        publish_without_north(&mut town)?;
+        town.cluster.hold(|packet| packet.to == 1 && crate::stage::is_between_shards(packet));
+        let client = town.add_client(Some(2));
+        let read = town.submit(client, (NORTH, "price", json!({})));
+        if is_paused {
+            town.cluster.set_paused(1, false)
+        } else {
+            town.cluster.start(1)
+        }
+        town.run_for(ms(1500))?;
+        town.release_all();
+        assert_eq!(result(&town.reply(read)?), 400, "paused: {is_paused}");
+    }
+    Ok(())
+}
+
+#[test]
+fn readers_do_not_wait_while_the_root_is_silent_and_those_of_a_new_leader_only_for_a_while() -> Verdict {
+    let mut town = town(1)?;
+    town.cluster.hold(crate::stage::is_between_shards);
+    let time_to_read = |town: &mut Town| {
+        let began = town.cluster.time();
+        assert_eq!(ask(town, NORTH, "price")?, 300);
+        Ok::<_, Violation>(town.cluster.time() - began)
+    };
+    for _ in 0..100 {
+        assert!(time_to_read(&mut town)? < ms(50));
+        town.run_for(ms(70))?;
+    }
+    town.cluster.kill(1);
+    assert!(time_to_read(&mut town)? < ms(3000));
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! It reads the shard's clock now and then, and trusts only its leaders' monotonic ones. So no wrong clock ages anything.
 //! What it has logged may be behind, which only keeps outputs longer.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use loom_pages::Write;
@@ -32,6 +33,8 @@ pub(in crate::background) struct Ageing {
     old_below: u64,
     /// The subtrees that have come within the last life, and when that ends for each. Another shard's clock has stamped their outputs.
     arrivals: Vec<(Path, Moment)>,
+    /// This leader's readings, back to the last that is [`MIN_LIFE`] old.
+    recent: VecDeque<(Moment, u64)>,
 }
 
 /// What one leader leaves to the next.
@@ -56,6 +59,7 @@ impl Ageing {
             ages_at: now + saved.ages_in.min(life),
             old_below: saved.old_below,
             arrivals,
+            recent: VecDeque::new(),
         })
     }
 
@@ -70,6 +74,12 @@ impl Ageing {
     pub(super) fn tick(&mut self, now: Moment, clock: u64, life: Duration) {
         if now >= self.ages_at {
             (self.old_below, self.reading, self.ages_at) = (self.reading, clock.saturating_add(1), now + life);
+        }
+        if self.recent.back().is_none_or(|&(then, _)| now - then >= MIN_LIFE / 32) {
+            self.recent.push_back((now, clock));
+        }
+        while self.recent.get(1).is_some_and(|&(then, _)| now - then >= MIN_LIFE) {
+            self.recent.pop_front();
         }
         self.arrivals.retain(|&(_, ages_at)| now < ages_at);
     }
@@ -90,6 +100,16 @@ impl Ageing {
 
     /// What this context has with a lower clock is old.
     pub(in crate::background) fn old_below(&self, context: &Path) -> u64 {
-        if self.arrivals.iter().any(|(prefix, _)| prefix.contains(context)) { 0 } else { self.old_below }
+        if self.has_arrived_lately(context) { 0 } else { self.old_below }
+    }
+
+    /// What has happened at this address at a lower clock is at least [`MIN_LIFE`] old.
+    pub(in crate::background) fn long_past_below(&self, context: &Path, now: Moment) -> u64 {
+        let reading = self.recent.front().filter(|&&(then, _)| now - then >= MIN_LIFE).map_or(0, |&(_, clock)| clock);
+        if self.has_arrived_lately(context) { 0 } else { self.old_below.max(reading) }
+    }
+
+    fn has_arrived_lately(&self, context: &Path) -> bool {
+        self.arrivals.iter().any(|(prefix, _)| prefix.contains(context))
     }
 }

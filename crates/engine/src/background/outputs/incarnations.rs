@@ -121,8 +121,8 @@ impl Incarnations {
         Incarnation { number, first, end }
     }
 
-    /// Forgets the ends from before the Unix ms `cutoff` that are as old as [outputs get](super::ageing), however short the retry
-    /// window is. The shard's clock leaps, so it only orders them: the difference of two readings is no age.
+    /// Forgets the ends from before both the Unix ms `cutoff` and the shard's clock `old_below`, which keeps them for as long as outputs
+    /// however short the retry window is. That clock leaps, so the difference of two readings is no age.
     pub(in crate::background) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64, old_below: u64) {
         let oldest = self.0.oldest;
         for _ in (self.0.oldest..self.0.current).take(MAX_FORGOTTEN_AT_ONCE) {
