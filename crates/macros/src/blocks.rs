@@ -5,7 +5,7 @@
 
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
-use syn::parse::{Parse, Parser};
+use syn::parse::Parse;
 use syn::spanned::Spanned;
 use syn::{Error, Ident, ItemImpl, Path, Result, Token, Type};
 
@@ -28,8 +28,8 @@ impl Block {
         let last = path.segments.last().filter(|last| last.arguments.is_none());
         let context = last.ok_or_else(|| Error::new_spanned(path, misplaced))?.ident.clone();
         let (is_main, mut further) = (path.get_ident().is_some(), Vec::new());
-        let parser = syn::meta::parser(|meta| {
-            if !meta.path.is_ident("with") || !is_main {
+        crate::options::parse(options, |option, meta| {
+            if option != "with" || !is_main {
                 return Err(meta.error("the only option is `with = [MODULE]`, on the block beside the struct"));
             }
             let value = meta.value()?;
@@ -40,8 +40,7 @@ impl Block {
                 further.push(quote!(#module::#marker));
             }
             Ok(())
-        });
-        parser.parse2(options)?;
+        })?;
         Ok(Self { context, path: (!is_main).then(|| path.clone()), further })
     }
 
@@ -60,13 +59,20 @@ impl Block {
         (!self.is_main()).then(|| quote!(#[doc(hidden)] pub(crate) struct #marker;))
     }
 
-    /// Items that bring the context's types into scope, and that compile only if the main block names each further one.
+    /// Items that bring the context's types into scope, and that compile only if the main block names each further one, and
+    /// no two methods of them all have one purpose.
     pub(crate) fn ties(&self) -> TokenStream {
         let Self { context, further, .. } = self;
         let Some(path) = &self.path else {
             return quote! {
                 impl ::loom::generated::OnlyOneMainEventsBlockForEachContext for #context {}
                 #(#[diagnostic::do_not_recommend] impl ::loom::generated::HasBlock<#further> for #context {})*
+                const _: () = {
+                    let blocks = [<#context as ::loom::Events>::PURPOSES, #(<#further as ::loom::Events>::PURPOSES),*];
+                    if let ::std::result::Result::Err(mistake) = ::loom::generated::check_purposes(&blocks) {
+                        ::std::panic!("{}", mistake)
+                    }
+                };
             };
         };
         let (root, marker) = (&path.leading_colon, marker(context));

@@ -10,6 +10,8 @@ mod events;
 mod home;
 mod members;
 mod method;
+mod options;
+mod own_call;
 mod presence;
 mod refusal;
 mod rule;
@@ -39,7 +41,7 @@ use quote::ToTokens;
 /// | --- | --- |
 /// | `#[visible]` | Mirrors show it. With `(to = target)`, only to the subject that has the context's name. |
 /// | `#[visible(to = all)]` | An owner's mirror shows it also to those who are not among the context's `#[viewers]`. |
-/// | `#[visible(to = FUNCTION)]` | Mirrors show each entry to the `Group`s that the function gives for it. |
+/// | `#[visible(to = FUNCTION)]` | Mirrors show each entry to the `Group`s that the function gives for it. On `Children`, it is given each child's `Name`. |
 /// | `#[viewers]`, `#[viewers(FUNCTION)]` | The keys of this `Map<Name, V>` may mirror the context, in the groups of their values. |
 /// | `#[groups(FUNCTION)]` | This `Value` gives the groups that see the context in its owner's view. |
 ///
@@ -60,7 +62,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[event]` | Clients, owners, follow-ups and timers may call it. |
 /// | `#[event(read_only)]` | It fails if it writes. |
 /// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
-/// | `#[event(guard = RULE)]` | Like `allow`, but `RULE` runs at the start of the event, and also sees `self`. |
+/// | `#[event(guard = RULE)]` | Like `allow`, but `RULE` runs at the start of the event, and also sees `self`. If there are several, all must hold. |
 /// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |
 /// | `#[query]` | A read-only event that leaves no retry record, so a retry may get a newer answer. It may have `allow` and `home`. |
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
@@ -71,6 +73,8 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[on_leave]` | Runs when a visit has ended. It may take `visit: Visit` and `why: Left`. |
 /// | `#[upgrade]` | Brings state of an older `version`, which is its argument, up to date. |
 /// | `#[upgrade(converts = ["silver"])]` | The same, where it takes out or rewrites fields that have been dropped or retyped. |
+///
+/// A marked method that returns an error has changed nothing, also when another method of its own context has called it.
 ///
 /// A method's parameters are its arguments, by name. `&Cx` and `&Undelivered` are supplied by Loom. One marked
 /// `#[default]`, or of an `Option` type, may be left out. One marked `#[args]` is a struct of all the arguments.
@@ -90,7 +94,7 @@ pub fn events(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `timeout = "10s"` | When a try is dropped, and counts as failed. | 30 s |
 /// | `backoff = "250ms"` | The longest pause after the first failure. It doubles six times, and a random part of up to half is taken off. | 1 s |
 /// | `deadline = "1day"` | How long after its start it is parked, if it has no result. | 1 h |
-/// | `name = "charge"` | The name under which it is stored. | the function's |
+/// | `name = "charge"` | The name under which it is stored. It does not start with `loom.`, `^` or `$`. | the function's |
 #[proc_macro_attribute]
 pub fn task(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(item, |item| task::expand(options.into(), &item))
@@ -111,7 +115,7 @@ pub fn task(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `skip` | On a `PhantomData`. |
 ///
 /// With `#[loom::data(check = FUNCTION)]`, a client's call is a `bad_request` if the function refuses a value anywhere in its arguments.
-/// The function takes `&Self`, and returns a `bool` or a `Result<(), impl Display>`. It runs after the event's `allow` rule.
+/// The function takes `&Self`, and returns a `bool` or a `Result<(), impl Display>`. It runs after the event's `allow` rule. A type may have several.
 /// Stored values, and those that contexts pass to each other, are not checked. So a stricter check never makes state unreadable.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {

@@ -13,7 +13,7 @@ pub(crate) fn expand(mut item: ItemEnum) -> Result<TokenStream> {
     let visible = Vec::from_iter(item.variants.iter().flat_map(|variant| visible_fields(&name, variant)));
     let arms = item.variants.iter_mut().zip(&codes).map(|(variant, code)| arm(variant, code));
     let arms = arms.collect::<Result<Vec<_>>>()?;
-    let item = crate::data::data(item.into(), None);
+    let item = crate::data::data(item.into(), &[]);
     Ok(quote! {
         #item
 
@@ -53,13 +53,14 @@ fn arm(variant: &mut Variant, code: &str) -> Result<TokenStream> {
 
 /// The field's name and its JSON, if it is `#[visible]` or the message quotes it with no format of its own.
 fn sent(field: &mut Field, message: &str) -> Result<Option<TokenStream>> {
-    let mark = field.attrs.extract_if(.., |attribute| attribute.path().is_ident("visible")).last();
+    let marks = Vec::from_iter(field.attrs.extract_if(.., |attribute| attribute.path().is_ident("visible")));
+    marks.iter().try_for_each(|mark| mark.meta.require_path_only().map(drop))?;
+    let mark = marks.first();
     let Some(ident) = &field.ident else {
         return mark.map_or(Ok(None), |mark| Err(Error::new_spanned(mark, "clients get only fields that have names")));
     };
     let name = ident.unraw().to_string();
-    if let Some(mark) = mark {
-        mark.meta.require_path_only()?;
+    if mark.is_some() {
         return Ok(Some(quote!((#name, ::loom::generated::public_json(#ident)))));
     }
     let is_quoted = message.replace("{{", " ").contains(&format!("{{{name}}}"));

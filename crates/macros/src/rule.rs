@@ -1,7 +1,7 @@
 //! The expressions of `allow`, `subscribe`, `mirror` and `findable`, which are worked out before any state is at hand.
 
 use proc_macro2::{TokenStream, TokenTree};
-use quote::ToTokens;
+use quote::{ToTokens, quote};
 use syn::parse::ParseStream;
 use syn::{Error, Expr, parse_quote};
 
@@ -34,9 +34,10 @@ fn find_self(code: TokenStream) -> Option<TokenTree> {
     None
 }
 
-/// Reads a `guard`, which is worked out at the context. Its `self` becomes `__self`.
-pub(crate) fn parse_guard(input: ParseStream) -> syn::Result<TokenStream> {
-    Ok(rename_self(input.parse::<Expr>()?.into_token_stream()))
+/// Reads a `guard`, which is worked out at the context. Its `self` becomes `__self`. An `earlier` one must hold too.
+pub(crate) fn parse_guard(earlier: Option<TokenStream>, input: ParseStream) -> syn::Result<TokenStream> {
+    let guard = rename_self(input.parse::<Expr>()?.into_token_stream());
+    Ok(earlier.map(|earlier| quote!((#earlier) && (#guard))).unwrap_or(guard))
 }
 
 fn rename_self(code: TokenStream) -> TokenStream {

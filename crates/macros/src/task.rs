@@ -6,9 +6,8 @@ use proc_macro2::TokenStream;
 use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::meta::ParseNestedMeta;
-use syn::parse::Parser;
 use syn::spanned::Spanned;
-use syn::{Error, FnArg, Ident, ItemFn, LitInt, LitStr, Result, ReturnType, Type};
+use syn::{Error, FnArg, ItemFn, LitInt, LitStr, Result, ReturnType, Type};
 
 const MAX_MS: u64 = 3653 * 86_400_000;
 
@@ -16,16 +15,16 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
     let (signature, ident, visibility) = (&function.sig, &function.sig.ident, &function.vis);
     let mut name = ident.unraw().to_string();
     let mut constants = TokenStream::new();
-    let parser = syn::meta::parser(|meta| {
-        match meta.path.get_ident().map(Ident::to_string).unwrap_or_default().as_str() {
-            "name" => name = meta.value()?.parse::<LitStr>()?.value(),
+    crate::options::parse(options, |option, meta| {
+        match option {
+            "name" => name = stored_name(&meta.value()?.parse()?)?,
             "concurrency" => {
                 let count = meta.value()?.parse::<LitInt>()?.base10_parse::<NonZeroUsize>()?.get();
                 constants.extend(quote!(const CONCURRENCY: usize = #count;));
             }
-            "timeout" => constants.extend(duration(&quote!(TIMEOUT), &meta)?),
-            "backoff" => constants.extend(duration(&quote!(BACKOFF), &meta)?),
-            "deadline" => constants.extend(duration(&quote!(DEADLINE), &meta)?),
+            "timeout" => constants.extend(duration(&quote!(TIMEOUT), meta)?),
+            "backoff" => constants.extend(duration(&quote!(BACKOFF), meta)?),
+            "deadline" => constants.extend(duration(&quote!(DEADLINE), meta)?),
             _ => {
                 return Err(
                     meta.error("a task's options are `concurrency`, `timeout`, `backoff`, `deadline` and `name`")
@@ -33,8 +32,7 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
             }
         }
         Ok(())
-    });
-    parser.parse2(options)?;
+    })?;
 
     let shape = "a task is `async fn NAME(task: &Task, input: INPUT) -> Result<OUTPUT, Retry>`";
     let parameters = Vec::from_iter(&signature.inputs);
@@ -76,6 +74,18 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
             }
         }
     })
+}
+
+/// The method that takes a task's result begins with its name, and must not look like one of Loom's own.
+fn stored_name(text: &LitStr) -> Result<String> {
+    let name = text.value();
+    if name.starts_with("loom.") || name.starts_with(['^', '$']) {
+        return Err(Error::new_spanned(
+            text,
+            "a task's name does not start with `loom.`, `^` or `$`, as Loom's own do",
+        ));
+    }
+    Ok(name)
 }
 
 fn duration(constant: &TokenStream, meta: &ParseNestedMeta<'_>) -> Result<TokenStream> {

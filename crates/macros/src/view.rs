@@ -9,7 +9,7 @@ use syn::{Attribute, Error, Expr, ItemStruct, Meta, Result};
 use crate::without_self;
 
 /// Takes the marks off the struct's fields, and returns the statements that tell a `builder` of them.
-pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
+pub(crate) fn take_marks(item: &mut ItemStruct, is_root: bool) -> Result<TokenStream> {
     let (mut statements, mut taken) = (TokenStream::new(), Vec::new());
     // With a field's span, this would not be found where a `macro_rules!` writes the struct.
     let builder = quote!(builder);
@@ -20,6 +20,11 @@ pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
         let Some(name) = field.ident.as_ref().map(|name| name.unraw().to_string()) else { continue };
         let (ty, conditions) = (without_self(&field.ty, &item.ident), crate::conditions(&field.attrs));
         for mark in marks {
+            if is_root && mark.path().is_ident("groups") {
+                let message = "`#[groups]` says who sees a context in its owner's view, and the root has no owner: \
+                               use `#[viewers]`, or `#[visible(to = FUNCTION)]`";
+                return Err(Error::new_spanned(mark, message));
+            }
             let is_visible = mark.path().is_ident("visible");
             let slot = (mark.path().get_ident().cloned(), if is_visible { Some(name.clone()) } else { None });
             if taken.contains(&slot) {
@@ -50,22 +55,20 @@ pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
 
 fn audience(mark: &Attribute) -> Result<TokenStream> {
     let mut audience = quote!(::loom::generated::Audience::Everybody);
-    if !matches!(mark.meta, Meta::Path(_)) {
-        mark.parse_nested_meta(|meta| {
-            if !meta.path.is_ident("to") {
-                return Err(meta.error("write `#[visible]`, or give it `to = target`, `to = all` or `to = FUNCTION`"));
+    crate::options::of_mark(mark, |option, meta| {
+        if option != "to" {
+            return Err(meta.error("write `#[visible]`, or give it `to = target`, `to = all` or `to = FUNCTION`"));
+        }
+        audience = match meta.value()?.parse()? {
+            Expr::Path(word) if word.path.is_ident("target") => quote!(::loom::generated::Audience::Target),
+            Expr::Path(word) if word.path.is_ident("all") => quote!(::loom::generated::Audience::All),
+            function => {
+                let groups = groups(&function);
+                quote!(::loom::generated::Audience::Groups(#groups))
             }
-            audience = match meta.value()?.parse()? {
-                Expr::Path(word) if word.path.is_ident("target") => quote!(::loom::generated::Audience::Target),
-                Expr::Path(word) if word.path.is_ident("all") => quote!(::loom::generated::Audience::All),
-                function => {
-                    let groups = groups(&function);
-                    quote!(::loom::generated::Audience::Groups(#groups))
-                }
-            };
-            Ok(())
-        })?;
-    }
+        };
+        Ok(())
+    })?;
     Ok(audience)
 }
 

@@ -31,14 +31,28 @@ const CONTEXT_DIGITS: Range<usize> = 12..28;
 const CALLER_DIGITS: Range<usize> = 28..44;
 /// The tickets of earlier releases end here, and have random digits in the place of their context's.
 const GRACE_DIGITS: Range<usize> = 44..50;
+/// They order a caller's tickets of one millisecond. The rest are random.
+const TURN_DIGITS: Range<usize> = 50..53;
 
 /// The ticket of a visit that begins at `now_ms`, to the context with this id. Tickets sort by their times.
 pub fn new_ticket(now_ms: u64, random: u64, context: u64, caller: &Caller, grace: Duration) -> String {
     let (time, grace) = (now_ms % (1 << 48), grace.min(LONGEST_GRACE).as_millis());
-    format!("{time:012x}{context:016x}{}{grace:06x}{:014x}", digest_of(caller), random >> 8)
+    format!("{time:012x}{context:016x}{}{grace:06x}000{:011x}", digest_of(caller), random >> 20)
 }
 
-/// When the visit began, by the clock of its context's leader.
+/// A [new](new_ticket) ticket, made to sort after the `last` one of its caller's name, whatever clock has dated that.
+pub fn sorted_after(mut ticket: String, last: Option<&str>) -> String {
+    let Some(last) = last.filter(|last| **last >= ticket[..TURN_DIGITS.start]) else { return ticket };
+    let time = beginning_of(last).unwrap_or(0);
+    let turn = last.get(TURN_DIGITS).and_then(|turn| u64::from_str_radix(turn, 16).ok());
+    let is_alike = last.get(TIME_DIGITS.end..TURN_DIGITS.start) == ticket.get(TIME_DIGITS.end..TURN_DIGITS.start);
+    let (time, turn) = turn.filter(|&turn| is_alike && turn < 0xfff).map_or((time + 1, 0), |turn| (time, turn + 1));
+    ticket.replace_range(TIME_DIGITS, &format!("{:012x}", time % (1 << 48)));
+    ticket.replace_range(TURN_DIGITS, &format!("{turn:03x}"));
+    ticket
+}
+
+/// When the visit began, by the clock of its context's leader, or later if it had to be [sorted after](sorted_after) another.
 pub fn beginning_of(ticket: &str) -> Option<u64> {
     u64::from_str_radix(ticket.get(TIME_DIGITS)?, 16).ok()
 }

@@ -63,6 +63,12 @@ pub fn cx<C: Context, V: ViewOf<C>>(scope: &Scope) -> Cx<V> {
     Cx { scope: scope.clone(), handles_rejection: C::handles_rejection, context: PhantomData }
 }
 
+/// The scope of the method that has been given `cx`.
+#[inline]
+pub fn scope_of<C>(cx: &Cx<C>) -> &Scope {
+    &cx.scope
+}
+
 impl<C> Cx<C> {
     /// Who sent the event. For a follow-up or a timer, the subject is the path of the context that sent or set it.
     pub fn caller(&self) -> Caller {

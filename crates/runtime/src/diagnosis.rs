@@ -1,12 +1,28 @@
 //! Traits that exist only to make the compiler explain a mistake.
 
 use crate::data::{Data, Exact};
+use crate::{Left, Visit};
 
 /// Compiles only for [`Data`].
 pub const fn check_data<T: Data>() {}
 
 /// Compiles only for [`Exact`].
 pub const fn check_internal_data<T: Exact>() {}
+
+/// What an `#[on_leave]` method is given as a `T`. As another type, it would fail at every visit's end.
+#[diagnostic::on_unimplemented(
+    message = "an `#[on_leave]` method may take `visit: Visit` and `why: Left`, not `{Self}`"
+)]
+pub trait GivenAs<T> {}
+
+#[diagnostic::do_not_recommend]
+impl<T> GivenAs<T> for T {}
+
+/// Compiles only for a [`Visit`].
+pub const fn check_visit<T: GivenAs<Visit>>() {}
+
+/// Compiles only for a [`Left`].
+pub const fn check_why<T: GivenAs<Left>>() {}
 
 /// Names a type by way of a constant that has checked it. If the check does not compile, the compiler knows nothing of
 /// the type so named, and keeps quiet about the half dozen other places where it would not do.

@@ -56,6 +56,11 @@ impl<C, T: Fact> Field<C> for Feed<T> {
         Self { scope: scope.clone(), facts: PhantomData }
     }
 
+    #[inline]
+    fn scope(&self) -> &Scope {
+        &self.scope
+    }
+
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
         visitor.feed::<T>(name);
     }

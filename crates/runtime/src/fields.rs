@@ -57,6 +57,8 @@ pub trait Field<C> {
     #[doc(hidden)]
     fn bind(scope: &Scope, id: FieldId) -> Self;
     #[doc(hidden)]
+    fn scope(&self) -> &Scope;
+    #[doc(hidden)]
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
 }
 

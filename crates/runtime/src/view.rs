@@ -105,7 +105,7 @@ impl ViewBuilder {
             let mut described = match field.shape {
                 ViewShape::Value(_) => json!({ "value": value }),
                 ViewShape::Map(_) | ViewShape::Recent(..) => json!({ "entries": value }),
-                ViewShape::Children(kind) => json!({ "children": kind }),
+                ViewShape::Children(kind, _) => json!({ "children": kind }),
             };
             described["optional"] = self.restricted.contains(&field.name).into();
             if self.view.viewers.is_some() && field.audience != schema::Audience::All {

@@ -109,10 +109,18 @@ impl<'a> Renderer<'a> {
     /// Who sees a context. None if it or its owner is missing.
     fn audience(&self, path: &Path, keys: &[CompactString]) -> Option<Audience> {
         let cells = self.pages.of_context(path)?;
-        let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
+        let Some((name, field)) = keys.split_last() else { return Some(Audience::default()) };
+        let (owner, audience) = (path.parent()?, self.cache.audience_of(field)?);
+        let marked =
+            self.views.at(&owner)?.fields.iter().find(|it| field.last().is_some_and(|name| name == it.name))?;
+        let by_name = match &marked.shape {
+            ViewShape::Children(_, Some(groups)) => Some(self.read(|| Some(groups(name))).unwrap_or_default()),
+            _ => None,
+        };
+        let audience = self.narrowed(&audience, marked.applied(by_name), Gate::Member, &owner, keys);
         let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
         let groups = rule.map(|rule| self.groups_of(path, rule, cells.get(&rule.0.prefix())).unwrap_or_default());
-        Some(self.narrowed(&self.cache.audience_of(field)?, groups, Gate::Member, &path.parent()?, keys))
+        Some(self.narrowed(&audience, groups, Gate::Member, &owner, keys))
     }
 
     /// Those of `audience` who are in one of the `groups` that a rule of the context at `path` has given. Their seats in the nearest
@@ -236,7 +244,7 @@ impl<'a> Renderer<'a> {
         }
         self.put(keys, None, audience);
         self.put_off(match field.shape {
-            ViewShape::Children(kind) => Chore::Children(path.clone(), keys.to_vec(), kind, None),
+            ViewShape::Children(kind, _) => Chore::Children(path.clone(), keys.to_vec(), kind, None),
             _ => Chore::Members(path.clone(), keys.to_vec(), id.cell(&[])),
         });
     }
@@ -361,7 +369,7 @@ impl<'a> Renderer<'a> {
             let count = count_of(cells.get(&FieldId::of(field.name).prefix()));
             shown.member.parse().ok().filter(|number: &u64| *number > count.saturating_sub(kept))?;
         }
-        Some(shown)
+        Some(Shown { groups: field.applied(shown.groups), ..shown })
     }
 }
 
@@ -379,6 +387,6 @@ fn code_for<'a>(field: &'a ViewField, key: &[u8], value: Option<&[u8]>) -> Optio
         ViewShape::Value(show) => Some(show),
         ViewShape::Recent(..) if key.is_empty() => None,
         ViewShape::Map(show) | ViewShape::Recent(_, show) => value.map(|_| show),
-        ViewShape::Children(_) => None,
+        ViewShape::Children(..) => None,
     }
 }

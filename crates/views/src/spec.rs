@@ -67,6 +67,9 @@ pub type IsDeclared<'a> = &'a dyn Fn(&PassedOver) -> bool;
 /// The groups that a stored value gives, or that its default gives. None if it can't be read.
 pub type GroupsOfCell = Arc<dyn Fn(Option<&[u8]>, IsDeclared<'_>) -> Option<Vec<Group>> + Send + Sync>;
 
+/// The groups that see the child with this name.
+pub(super) type GroupsOfName = Arc<dyn Fn(&str) -> Vec<Group> + Send + Sync>;
+
 /// Shows a cell, given its key within its field and its value. None if it can't be read.
 pub(super) type Show = Arc<dyn Fn(&[u8], Option<&[u8]>, IsDeclared<'_>) -> Option<Shown> + Send + Sync>;
 
@@ -91,6 +94,18 @@ pub struct ViewField {
     pub shape: ViewShape,
 }
 
+impl ViewField {
+    /// The groups that see an entry, given those that its function has `found`. None stands for all who see the field. If the audience
+    /// needs groups and nothing has given any, nobody sees the entry.
+    pub(super) fn applied(&self, found: Option<Vec<Group>>) -> Option<Vec<Group>> {
+        match self.audience {
+            Audience::Nobody => Some(Vec::new()),
+            Audience::Groups => Some(found.unwrap_or_default()),
+            Audience::Target | Audience::Everybody | Audience::All => found,
+        }
+    }
+}
+
 /// What a visible field holds.
 #[derive(Clone)]
 pub enum ViewShape {
@@ -100,8 +115,8 @@ pub enum ViewShape {
     Map(Show),
     /// A count, and a ring of cells that shows the last so many entries by their numbers.
     Recent(u64, Show),
-    /// The children of this kind.
-    Children(&'static str),
+    /// The children of this kind, and the groups that each one's name gives, if not everybody sees them.
+    Children(&'static str, Option<GroupsOfName>),
 }
 
 /// The view of one kind of context.
@@ -161,7 +176,7 @@ impl KindView {
     }
 
     fn cells(&self) -> impl Iterator<Item = FieldId> {
-        let stored = self.fields.iter().filter(|field| !matches!(field.shape, ViewShape::Children(_)));
+        let stored = self.fields.iter().filter(|field| !matches!(field.shape, ViewShape::Children(..)));
         let rules = self.viewers.iter().chain(&self.groups).map(|(id, _)| *id);
         stored.map(|field| FieldId::of(field.name)).chain(rules)
     }
@@ -172,7 +187,7 @@ impl KindView {
 
     pub(super) fn children(&self) -> impl Iterator<Item = (&ViewField, &'static str)> {
         self.fields.iter().filter_map(|field| match field.shape {
-            ViewShape::Children(kind) => Some((field, kind)),
+            ViewShape::Children(kind, _) => Some((field, kind)),
             _ => None,
         })
     }

@@ -3,6 +3,7 @@
 //! The macros give each context a `Calls<P>` type whose methods encode their arguments and hand them to a `P`. So one
 //! set of typed methods serves every way of sending.
 
+use std::borrow::Cow;
 use std::marker::PhantomData;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use loom_engine::Scope;
 use loom_protocol::Path;
 
 use crate::data::Exact;
+use crate::fields::presence;
 use crate::{Context, Data};
 
 /// Takes a call, and delivers it.
@@ -133,12 +135,19 @@ impl<'a, C: Context> Timer<'a, C> {
 
     /// Cancels the timer. False if it was not set.
     pub fn cancel(self) -> bool {
-        self.scope.cancel_timer(self.name)
+        self.scope.cancel_timer(&stored_name(self.name))
     }
 
     fn alarm(self, when: When) -> C::Calls<Alarm<'a>> {
         C::calls(Alarm { scope: self.scope, name: self.name, when })
     }
+}
+
+/// The name under which an author's timer is kept. Visits have timers in the same context, and a player may have chosen this name.
+/// So one that looks like theirs gets a `^` before it, and so does one that looks like such an escaped name.
+#[inline]
+fn stored_name(name: &str) -> Cow<'_, str> {
+    if presence::is_timer(name.trim_start_matches('^')) { format!("^{name}").into() } else { name.into() }
 }
 
 /// When a timer fires, in ms.
@@ -181,13 +190,13 @@ impl Post for Alarm<'_> {
 
     fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) {
         self.scope.check_copy(&args);
-        let timer = loom_engine::Timer::once(0, method, args);
+        let (name, timer) = (stored_name(self.name), loom_engine::Timer::once(0, method, args));
         match self.when {
-            When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),
-            When::After(delay) => self.scope.set_timer_after(self.name, delay, timer),
+            When::At(due) => self.scope.set_timer(&name, &loom_engine::Timer { due, ..timer }),
+            When::After(delay) => self.scope.set_timer_after(&name, delay, timer),
             When::Every { period, never_skips } => {
                 let timer = loom_engine::Timer { every: Some(period), never_skips, ..timer };
-                self.scope.set_timer_after(self.name, period, timer);
+                self.scope.set_timer_after(&name, period, timer);
             }
         }
     }

@@ -116,6 +116,11 @@ impl<C: Root, T: Row> Field<C> for Shared<T> {
         Self { scope: scope.clone(), id, rows: PhantomData }
     }
 
+    #[inline]
+    fn scope(&self) -> &Scope {
+        &self.scope
+    }
+
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
         assert!(name == T::TABLE, "the field `{name}` of `{}` has rows whose `TABLE` is `{}`", C::KIND, T::TABLE);
         visitor.data::<T::Key, T>(name, "shared", |scope, id| {

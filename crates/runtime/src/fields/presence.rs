@@ -198,6 +198,11 @@ impl<C: Context> Field<C> for Presence {
         Self { scope: scope.clone(), visits: Field::<C>::bind(scope, id), tell: tell::<C> }
     }
 
+    #[inline]
+    fn scope(&self) -> &Scope {
+        &self.scope
+    }
+
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
         <Map<(Name, Name), Visit> as Field<C>>::accept(name, &mut Reshaped { visitor, shape: SHAPE });
     }
@@ -277,6 +282,12 @@ fn forgetting(id: &Name) -> String {
     [FORGET, ":", id].concat()
 }
 
+/// Whether a visit or a dismissal could have a timer of this name.
+#[inline]
+pub(crate) fn is_timer(name: &str) -> bool {
+    [visit::KIND, FORGET].iter().any(|kind| name.strip_prefix(kind).is_some_and(|rest| rest.starts_with(':')))
+}
+
 fn timer(due: u64, method: &str, visit: &Visit) -> loom_engine::Timer {
     let args = encode(&Which { visit: visit.id.clone(), name: Some(visit.name.clone()) });
     loom_engine::Timer::once(due, method, args)
@@ -314,8 +325,12 @@ pub fn join<C: Context, W: Welcome>(scope: &Scope, grace_ms: u64, handler: impl 
     let (caller, since_ms) = (scope.caller(), scope.now_ms());
     let context = scope.id().expect("its event has begun");
     let ticket = visit::new_ticket(since_ms, scope.random(), context, &caller, Duration::from_millis(grace_ms));
-    let id: Name = ticket.parse().expect("digits make a name");
-    let visit = Visit { id: id.clone(), name: Name::of_subject(&caller.subject), since_ms };
+    let name = Name::of_subject(&caller.subject);
+    let last_visit = presence.visits.starting_with(&name).next_back().map(|((_, id), _)| id);
+    let last_dismissal = dismissals(scope).starting_with(&name).next_back().map(|((_, id), _)| id);
+    let id: Name =
+        visit::sorted_after(ticket, last_visit.max(last_dismissal).as_deref()).parse().expect("digits make a name");
+    let visit = Visit { id: id.clone(), name, since_ms };
     if caller.role == Role::Player
         && let Some((_, oldest)) = presence.visits.starting_with(&visit.name).nth_back(MAX_FOR_ONE_NAME - 1)
     {

@@ -191,6 +191,11 @@ impl<C, K: MapKey + Data, S: MapKey + Data> Field<C> for Ranked<K, S> {
         Self { scores: Field::<C>::bind(scope, id) }
     }
 
+    #[inline]
+    fn scope(&self) -> &Scope {
+        &self.scores.scope
+    }
+
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
         visitor.data::<K, S>(name, "ranked", |scope, id| {
             let board: Self = Field::<C>::bind(scope, id);

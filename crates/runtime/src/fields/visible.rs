@@ -1,6 +1,5 @@
 //! How each type of field appears in a view.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 
 use loom_engine::{IsDeclared, ViewShape};
@@ -65,11 +64,14 @@ impl<T: Data, const N: u32> Visible for Recent<T, N> {
 }
 
 impl<T: Context> Visible for Children<T> {
-    /// A child's groups come from its own `#[groups]` field.
-    type Entry = Infallible;
+    /// The owner has only a child's name. The groups that its state gives come from its own `#[groups]` field.
+    type Entry = Name;
 
-    fn show(name: &'static str, audience: Audience<Infallible>, builder: &mut ViewBuilder) {
-        builder.add(name, &audience, ViewShape::Children(T::KIND), None);
+    fn show(name: &'static str, audience: Audience<Name>, builder: &mut ViewBuilder) {
+        let of_name =
+            |groups: GroupsOf<Name>| move |child: &str| child.parse().as_ref().map(groups).unwrap_or_default();
+        let groups = audience.groups().map(|groups| Arc::new(of_name(groups)) as _);
+        builder.add(name, &audience, ViewShape::Children(T::KIND, groups), None);
     }
 }
 

@@ -90,7 +90,10 @@ impl Room {
     fn obey(&self, cx: &Cx<Self>, step: &Step) {
         match step {
             Step::Send(_, to, text) => cx.send(&to.parse::<Address<Self>>().unwrap()).pay(text.clone()),
-            Step::Host(_, ticket) => cx.timer(&visit::timer_name(ticket)).after(Duration::from_secs(3600)).ring(),
+            Step::Host(_, ticket) => {
+                let timer = loom_engine::Timer::once(0, "ring", loom::generated::encode(&json!({})));
+                loom::generated::scope_of(cx).set_timer_after(&visit::timer_name(ticket), 3_600_000, timer);
+            }
             Step::Retire(_) => cx.delete_self_if().is_empty(),
             Step::Close(_, is_closed) => self.is_closed.set(*is_closed),
             _ => cx.timer("bell").after(Duration::ZERO).ring(),

@@ -1,11 +1,9 @@
 """An `#[on_leave]` method in one of a context's further `#[loom::events]` blocks."""
 
-import marks
 from lab import Cluster, check, poll, require
 
 
 @check
-@marks.open_bug("author-1")
 def on_leave_in_another_module_runs(control):
     """The manual says that "a context's methods may be in several modules". An inn has its `#[on_join]` and
     `#[on_leave]` methods in one that its main block names in `with`. They are those of the manual's tavern: a guest

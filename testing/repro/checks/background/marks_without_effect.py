@@ -23,21 +23,6 @@ def rejected_follow_up_comes_back_with_an_omitted_argument(control):
 
 
 @check
-@marks.open_bug("mark-8")
-def second_on_join_method_is_asked(control):
-    """A tavern has an `#[on_join]` method that counts guests, and in its module of bans another, which refuses those
-    who are banned. Eve is banned, and must be refused. The control is an inn, which does both in one method. If a
-    second such method comes to be refused by the compiler or at the start, this check and its application can go."""
-    place = "/inn:a" if control else "/tavern:a"
-    with Cluster("doubled_roles", size=3, tolerate=1) as cluster:
-        cluster.do("/", "found")
-        cluster.do(place, "ban", {"name": "eve"})
-        got = outcome(cluster.call(place, "loom.attend", token=cluster.token("eve")))
-    return got == "banned", f"Eve got {got}"
-
-
-@check
-@marks.open_bug("mark-9")
 def authors_timer_is_apart_from_a_visits(control):
     """A guest of an inn may have himself woken, by a timer with a label of his choice, and may cancel that. Eve
     attends, cancels the timer `loom.visit:` and her ticket, which she has never set, and vanishes. "Every join that

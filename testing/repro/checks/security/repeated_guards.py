@@ -1,11 +1,9 @@
 """An event with two `guard` options."""
 
-import marks
 from lab import Cluster, check, outcome
 
 
 @check
-@marks.open_bug("author-5")
 def first_of_two_guards_is_asked(control):
     """An event has two guards: the caller is the vault's keeper, and the vault is unlocked. That compiles without a
     warning. Eve is not the keeper, and "a player's call that fails it is rejected with `forbidden`". In the control one

@@ -1,11 +1,9 @@
 """An internal method that returns an error to another method of its own context."""
 
-import marks
 from lab import Cluster, check
 
 
 @check
-@marks.open_bug("studio-2")
 def own_internal_method_is_undone(control):
     """The guide's `order` adds the price to the till, and then has the guest pay. Here it is `#[internal]`, and another
     method of the tavern calls it for each of two guests, and goes on when the poor one is refused. "An internal method

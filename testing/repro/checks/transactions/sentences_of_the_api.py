@@ -46,7 +46,6 @@ def read_only_method_never_writes(control):
 
 
 @check
-@marks.open_bug("author-6")
 def visits_of_a_name_come_oldest_first(control):
     """`Presence::of` gives "the visits of the subject with this name, the oldest first". One client attends twelve
     times, without waiting for replies, and its events take effect in that order. In the control it waits for each

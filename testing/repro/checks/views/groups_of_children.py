@@ -2,12 +2,10 @@
 
 import json
 
-import marks
 from lab import Cluster, Socket, check, require
 
 
 @check
-@marks.open_bug("author-2")
 def function_of_groups_hides_children(control):
     """With `#[visible(to = FUNCTION)]`, "each entry is seen by the groups that the function gives for it". A dungeon
     has that mark, with one function that gives the group of its masters, on a map of snares and on its `Children`, the

@@ -53,7 +53,7 @@ impl Application for Handler {
         let field = ViewField {
             name: "children",
             audience: loom_protocol::schema::Audience::Everybody,
-            shape: ViewShape::Children("kind"),
+            shape: ViewShape::Children("kind", None),
         };
         let mut views = Views::default();
         views.add("", KindView { version: 1, fields: vec![field], ..KindView::default() });

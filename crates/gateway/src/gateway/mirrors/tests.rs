@@ -28,7 +28,7 @@ impl Bench {
         let field = ViewField {
             name: "halls",
             audience: loom_protocol::schema::Audience::Everybody,
-            shape: ViewShape::Children("hall"),
+            shape: ViewShape::Children("hall", None),
         };
         views.add("", KindView { version, fields: vec![field], ..KindView::default() });
         let mut mirrors = Mirrors::new(Arc::new(views), ROOM_BYTES, 0);
@@ -197,7 +197,7 @@ fn many_views_that_are_due_at_once_take_turns() {
     let mut bench = Bench::new(1);
     let mut views = Views::default();
     let audience = loom_protocol::schema::Audience::Everybody;
-    let fields = vec![ViewField { name: "seats", audience, shape: ViewShape::Children("seat") }];
+    let fields = vec![ViewField { name: "seats", audience, shape: ViewShape::Children("seat", None) }];
     views.add("hall", KindView { version: 1, fields, ..KindView::default() });
     bench.mirrors = Mirrors::new(Arc::new(views), 1 << 30, 0);
     let mut asks = Vec::new();
