@@ -128,9 +128,9 @@ impl<'a> Overview<'a> {
         let tolerates_zone = has_zones.then(|| ready && owners.clone().all(|shard| shard.tolerates_zone(directory)));
         let awaited = owners.filter(|shard| !shard.is_served()).flat_map(|shard| shard.awaited(directory)).collect();
         let nodes = summarize_nodes(directory, &shards);
-        let capacity = Capacity::of(directory, &nodes, wanted);
         let tolerates = spare.filter(|_| ready).unwrap_or(0);
         let may_restart_a_node = ready && tolerates >= wanted / 2;
+        let capacity = Capacity::of(directory, &nodes, wanted, may_restart_a_node);
         let has_any_quorum = shards
             .iter()
             .map(|shard| &shard.record.members)
@@ -246,7 +246,7 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
 }
 
 impl Capacity {
-    fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, replicas: usize) -> Self {
+    fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, replicas: usize, is_whole: bool) -> Self {
         let (mut cores, mut cores_used, mut full_lanes, mut smallest) = (0, 0.0, 0.0, usize::MAX);
         let mut machines = BTreeMap::new();
         for (id, node) in directory.nodes() {
@@ -265,7 +265,11 @@ impl Capacity {
         let disks = Disks::of(directory);
         let advice = if cores_wanted > cores || machines.len() < replicas || disks.are_crowded() {
             Advice::NeedsMore
-        } else if cores - cores_wanted >= smallest.max(cores / 4) && disks.could_spare_one() {
+        } else if is_whole
+            && cores - cores_wanted >= smallest.max(cores / 4)
+            && disks.could_spare_one()
+            && Places::of(directory.nodes().map(|(_, node)| node)).could_spare_one(replicas)
+        {
             Advice::CouldShrink
         } else {
             Advice::Enough
@@ -273,6 +277,33 @@ impl Capacity {
         let spare_machines =
             spare_machines(machines.into_values().collect(), nodes.values().map(|node| node.work).sum());
         Self { cores, cores_used, cores_wanted, spare_machines, advice }
+    }
+}
+
+/// How many nodes that take work each machine has, by its zone.
+struct Places<'a>(BTreeMap<Option<&'a str>, BTreeMap<&'a str, usize>>);
+
+impl<'a> Places<'a> {
+    fn of(nodes: impl Iterator<Item = &'a NodeRecord>) -> Self {
+        let mut zones = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for node in nodes.filter(|node| node.takes_work()) {
+            *zones.entry(node.zone.as_deref()).or_default().entry(node.failure_unit()).or_default() += 1;
+        }
+        Self(zones)
+    }
+
+    /// Whether any one node could go. Each replica must still have a machine, and a zone that may be lost now must stay so.
+    fn could_spare_one(&self, replicas: usize) -> bool {
+        let places = |per_zone: usize, shrunk: Option<Option<&str>>| -> usize {
+            let in_zone = |(zone, machines): (&Option<&str>, &BTreeMap<&str, usize>)| {
+                let loses_one = shrunk == Some(*zone) && machines.values().any(|&nodes| nodes == 1);
+                usize::min(machines.len() - usize::from(loses_one), per_zone)
+            };
+            self.0.iter().map(in_zone).sum()
+        };
+        let minority = (replicas / 2).max(1);
+        let per_zone = if places(minority, None) >= replicas { minority } else { replicas };
+        self.0.keys().all(|&zone| places(per_zone, Some(zone)) >= replicas)
     }
 }
 
@@ -321,6 +352,24 @@ fn spare_machines(mut capacities: Vec<f32>, work: f32) -> usize {
         headroom >= work
     });
     last_needed.map_or(0, |at| capacities.len() - 1 - at)
+}
+
+#[test]
+fn no_node_is_spared_whose_machine_or_zone_a_replica_needs() {
+    let could_spare_one = |labels: &str| {
+        let node = |label: &str| NodeRecord {
+            machine: label.into(),
+            zone: label.split_once('-').map(|(zone, _)| zone.into()),
+            ..NodeRecord::default()
+        };
+        Places::of(Vec::from_iter(labels.split(' ').map(node)).iter()).could_spare_one(5)
+    };
+    for enough in ["1 2 3 4 5 6", "1 1 2 2 3 3 4 4 5 5", "a-1 a-2 b-1 b-2 c-1 c-2", "a-1 a-2 a-3 b-1 b-2 b-3"] {
+        assert!(could_spare_one(enough), "{enough}");
+    }
+    for too_few in ["1 2 3 4 5", "1 1 2 2 3 3 4 4 5", "a-1 a-2 a-3 b-1 b-2 b-3 c-1"] {
+        assert!(!could_spare_one(too_few), "{too_few}");
+    }
 }
 
 #[test]

@@ -135,7 +135,6 @@ def a_machine_with_a_smaller_disk_is_put_to_use(control):
 
 
 @check
-@marks.open_bug("shrink-3")
 def five_machines_are_not_advised_to_shrink(control):
     """N355. Five idle machines have all five replicas of every shard. One has one core, and four have two. `status`
     must not say `could_shrink`. If it does, a node is drained and stopped, as an autoscaler would. In the control all
