@@ -163,6 +163,18 @@ test("a node is drained, in spite of a double click and a lost reply, and may th
   expect(nodes[1].leads).toBe(0);
 });
 
+test("an open dialog withdraws its word that a node may be stopped, once a shard needs that node", async () => {
+  const cluster = await emberfall({ nodes: 3 });
+  const page = await openPage(`${cluster.url()}#node=n2`);
+  await health(page, "Healthy");
+  await page.getByRole("button", { name: "Drain…" }).click();
+  await page.getByRole("button", { name: "Drain n2" }).click();
+  await page.getByRole("dialog").getByText("n2 may be stopped.").waitFor();
+  await cluster.kill(3);
+  await page.getByRole("dialog").getByText("don't stop it now").waitFor();
+  expect(await page.getByRole("dialog").innerText()).not.toContain("may be stopped");
+});
+
 test("dead letters are retried once, whatever is clicked twice or lost, or are discarded", async () => {
   const cluster = await founded({ program: "test-app", env: { LOOM_TEST_APP: "caravan" } });
   const [bob, ada] = ["/camp:0/wagon:0/rider:bob", "/camp:0/wagon:0/rider:ada"];

@@ -18,7 +18,14 @@ interface Outcome {
   text: string;
 }
 
-export function Confirm({ action, close }: { action: Action; close: () => void }): JSX.Element {
+interface Props {
+  action: Action;
+  /** What follows from the change, as of now. It may stop being true, so it is no part of the action's answer. */
+  afterwards?: string;
+  close: () => void;
+}
+
+export function Confirm({ action, afterwards, close }: Props): JSX.Element {
   const dialog = useRef<HTMLDialogElement>(null);
   const [outcome, setOutcome] = useState<Outcome>();
   useLayoutEffect(() => dialog.current!.showModal(), []);
@@ -46,7 +53,8 @@ export function Confirm({ action, close }: { action: Action; close: () => void }
         </button>
       </div>
       <output>
-        {outcome && <span class={`tag ${outcome.kind}`}>{outcome.kind}</span>} {outcome?.text}
+        {outcome && <span class={`tag ${outcome.kind}`}>{outcome.kind}</span>} {outcome?.kind === "ok" && afterwards}
+        {outcome?.text}
       </output>
     </dialog>
   );

@@ -105,6 +105,12 @@ export function Nodes({ status, nodes, cpu, palette, picked }: Props): JSX.Eleme
   );
 }
 
+function verdictOnStopping({ name, state }: KnownNode): string {
+  if (state === "may be stopped") return `${name} may be stopped.`;
+  if (state === "down") return `${name} is down.`;
+  return `${name} was drained, but don't stop it now: the cluster does not confirm that it can be spared.`;
+}
+
 function Details({ node }: { node: KnownNode }): JSX.Element {
   const [action, setAction] = useState<Action>();
   const { name, state } = node;
@@ -117,7 +123,7 @@ function Details({ node }: { node: KnownNode }): JSX.Element {
     run: async () => {
       const { copies } = await api.post<{ copies: number }>("drain", { node: name }, DRAIN_MS);
       const kept = ` No other machine could take ${plural(copies, "replica")} of it, so fewer losses are tolerated then.`;
-      return `${name} may be stopped.${copies ? kept : ""}`;
+      return copies ? kept : "";
     },
   };
   const mayDrain = state === "up" || state === "draining";
@@ -131,7 +137,7 @@ function Details({ node }: { node: KnownNode }): JSX.Element {
       <button aria-disabled={!mayDrain} onClick={() => mayDrain && setAction(drain)}>
         Drain…
       </button>
-      {action && <Confirm action={action} close={() => setAction(undefined)} />}
+      {action && <Confirm action={action} afterwards={verdictOnStopping(node)} close={() => setAction(undefined)} />}
     </div>
   );
 }
