@@ -70,7 +70,7 @@ pub(super) async fn answer(
     request: Request,
 ) -> Result<Response, CallError> {
     let caller = &sender.grant.caller;
-    let (body, arguments_memory) = read_body(sender, request, MAX_BODY_BYTES).await?;
+    let (body, arguments_memory) = read_body(node, sender, request, MAX_BODY_BYTES).await?;
     let mut is_minted = false;
     let decoded = loom_protocol::decode_http_call(&body, || {
         is_minted = true;
@@ -147,17 +147,8 @@ async fn ask_until_settled(
     let caller = &sender.grant.caller;
     let give_up_at = clock::moment() + node.config.settings.tuning.retry_window;
     let mut grant = sender.grant.clone();
-    let mut is_over = || {
-        let time = node.cluster_time();
-        if let Some(keys) = &node.config.keys {
-            keys.tokens().review(&mut grant, time);
-        }
-        clock::moment() >= give_up_at
-            || hang_up.has_happened()
-            || node.is_stopping()
-            || time >= grant.expires_ms
-            || node.banned_subjects.check(&caller.subject, time).is_err()
-    };
+    let mut is_over =
+        || clock::moment() >= give_up_at || hang_up.has_happened() || node.is_stopping() || !node.upholds(&mut grant);
     let (mut is_retry, mut pause) = (false, FIRST_PAUSE);
     loop {
         let answered = ask(node, caller, call.clone()).await.and_then(|reply| match &reply.outcome {

@@ -25,7 +25,7 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Method, StatusCode};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use loom_keys::Grant;
 use loom_protocol::{CallError, ErrorCode, Role};
@@ -340,7 +340,7 @@ async fn authenticate_patiently(node: &Node, request: &Request) -> Result<Grant,
     let began = Instant::now();
     loop {
         let limit = if node.checked_time().is_some() { KEYS_LIMIT } else { CLOCK_LIMIT };
-        match authenticate(node, request) {
+        match authenticate(node, request.uri(), request.headers()) {
             Err(error) if error.code == ErrorCode::Unavailable && began.elapsed() < limit => {
                 tokio::time::sleep(KEYS_LIMIT / 50).await;
             }
@@ -350,16 +350,13 @@ async fn authenticate_patiently(node: &Node, request: &Request) -> Result<Grant,
 }
 
 /// Who sent a request.
-fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
-    let credentials =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
+fn authenticate(node: &Node, uri: &Uri, headers: &HeaderMap) -> Result<Grant, CallError> {
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
-    let is_for_founding = matches!(request.uri().path(), "/v1/init" | "/v1/status");
+    let is_for_founding = matches!(uri.path(), "/v1/init" | "/v1/status");
     let time = if is_for_founding { node.founding_time() } else { node.checked_time() };
     match bearer.and_then(|(_, token)| node.grant(token.trim(), time)) {
-        Some(Ok(grant)) if matches!(request.uri().path(), "/v1/call" | "/v1/ws") => {
-            check_agreed(&grant).map(|()| grant)
-        }
+        Some(Ok(grant)) if matches!(uri.path(), "/v1/call" | "/v1/ws") => check_agreed(&grant).map(|()| grant),
         Some(grant) => grant,
         None if node.config.keys.is_none() => Ok(Grant::of_insecure_node()),
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),
@@ -374,10 +371,18 @@ fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
 }
 
 /// The body comes with what it counts for, which is to be kept until the request has its answer.
-async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(Vec<u8>, BodyMemory), CallError> {
-    let meter = request.extensions().get::<Arc<ByteMeter>>().cloned();
+///
+/// The sender chooses when its body comes, so its token is judged again then.
+async fn read_body(
+    node: &Node,
+    sender: &Sender,
+    request: Request,
+    limit: usize,
+) -> Result<(Vec<u8>, BodyMemory), CallError> {
+    let (head, mut incoming) = request.into_parts();
+    let meter = head.extensions.get::<Arc<ByteMeter>>();
     let read = async {
-        let (mut incoming, mut body, mut length) = (request.into_body(), Ok(Vec::new()), 0);
+        let (mut body, mut length) = (Ok(Vec::new()), 0);
         let mut memory = sender.permit.body_memory();
         while length <= limit + MAX_DISCARDED_BYTES
             && let Some(frame) = incoming.frame().await
@@ -387,7 +392,7 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(V
                 Err(error) => return is_malformed(&error).then(|| (Err(malformed_body()), 0)),
             };
             length += data.len();
-            if let Some(meter) = &meter {
+            if let Some(meter) = meter {
                 meter.note_body(data.len());
             }
             sender.permit.account().pay(cost::FRAME + data.len() as u64).await;
@@ -403,7 +408,12 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(V
         }
         Some((body.map(|body| (body, memory)), length))
     };
-    match timeout(BODY_LIMIT, read).await {
+    let read = timeout(BODY_LIMIT, read).await;
+    let mut grant = sender.grant.clone();
+    if !node.upholds(&mut grant) && authenticate(node, &head.uri, &head.headers)?.caller != sender.grant.caller {
+        return Err(CallError::new(ErrorCode::Unavailable, "the token's issuer has changed during this request"));
+    }
+    match read {
         Ok(Some((body, length))) if length <= limit => body,
         Ok(Some(_)) => Err(CallError::new(ErrorCode::TooLarge, "the request's body is too large")),
         // A pause of this node or of the network does that to a good request.

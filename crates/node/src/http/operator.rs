@@ -22,7 +22,7 @@ pub(super) async fn answer(
     let malformed = |error| CallError::new(ErrorCode::BadRequest, format!("the body is malformed: {error}"));
     let changes = request.method() == Method::POST;
     let arguments = if changes {
-        let (body, _memory) = read_body(sender, request, MAX_BODY_BYTES).await?;
+        let (body, _memory) = read_body(node, sender, request, MAX_BODY_BYTES).await?;
         if body.trim_ascii().is_empty() { json!({}) } else { serde_json::from_slice(&body).map_err(malformed)? }
     } else {
         let query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());

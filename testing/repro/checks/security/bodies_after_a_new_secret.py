@@ -3,7 +3,6 @@
 import os
 import time
 
-import marks
 from lab import check, poll, require
 from support.guarded_worlds import world
 from support.late_bodies import begun
@@ -12,7 +11,6 @@ PAUSE_S = 10
 
 
 @check
-@marks.open_bug("access-4")
 def late_operator_passes_a_new_secret(control):
     """Somebody with a leaked secret sends the head of `POST /v1/bans`, as an operator. The secret is replaced. Ten
     seconds after the node has begun to refuse the old token, the body follows, and bans the real operator. In the
