@@ -233,7 +233,7 @@ impl Replica {
     pub(super) fn credit(&self) -> usize {
         let in_memory = self.applied().max(self.log().first_cached().previous());
         let unapplied = self.log().bytes_after(in_memory).expect("these entries are in memory");
-        self.host.budget.credit(&self.host.settings, self.store.unwritten_bytes, unapplied)
+        self.host.budget.credit_for_entries(&self.host.settings, self.store.unwritten_bytes, unapplied)
     }
 
     /// Whether too many images wait for the disk. A follower then gives no credit, and a leader proposes no more of them.

@@ -561,16 +561,23 @@ fn disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletion
 }
 
 /// The same, but the nodes' reserves are taken too.
+fn serves_after_new_data_with_only(free: u64) -> bool {
+    let mut orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30).unwrap();
+    orchard.run(vec![Step::Noise(64 << 10)]).unwrap();
+    serves_with_only(orchard, free).unwrap()
+}
+
+#[test]
+fn disks_that_shrink_to_what_new_data_needs_serve_reads_and_deletions() {
+    assert!(serves_after_new_data_with_only(400 << 10));
+    assert!(serves_after_new_data_with_only(160 << 10));
+}
+
+/// Its images and its segment take 128 KiB.
 #[test]
 #[should_panic(expected = "shrink-1")]
 fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
-    let serves = |free: u64| {
-        let mut orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30).unwrap();
-        orchard.run(vec![Step::Noise(64 << 10)]).unwrap();
-        serves_with_only(orchard, free).unwrap()
-    };
-    assert!(serves(400 << 10));
-    assert!(serves(160 << 10), "shrink-1: the shard served nothing until it was given room");
+    assert!(serves_after_new_data_with_only(100 << 10), "shrink-1: the shard served nothing until it was given room");
 }
 
 /// A leader that leaves its checkpoint must not make the next one do the same, even if it is its own successor.
@@ -663,9 +670,23 @@ fn full_disks_judge_a_deletion_across_shards_as_a_whole() -> Verdict {
 }
 
 /// They are rows in the root shard's log, and may be just what ends the filling.
+/// With some of these workloads, the disks fill amid a checkpoint.
 #[test]
 fn bans_and_rules_are_taken_while_all_disks_are_full() -> Verdict {
-    let mut orchard = Orchard::plant(64 << 20, Some(DISK_BYTES), 300)?;
+    (295..330).try_for_each(|leaves| take_a_ban_and_a_rule_on_full_disks(leaves, ms(0)))
+}
+
+#[test]
+fn bans_and_rules_are_taken_on_disks_that_have_filled_between_checkpoints() -> Verdict {
+    (295..=305).try_for_each(|leaves| take_a_ban_and_a_rule_on_full_disks(leaves, ms(1000)))
+}
+
+/// The disks shrink so long after the last write.
+fn take_a_ban_and_a_rule_on_full_disks(leaves: usize, rest: std::time::Duration) -> Verdict {
+    let mut orchard = Orchard::plant(64 << 20, Some(DISK_BYTES), leaves)?;
+    if !rest.is_zero() {
+        orchard.grove.run_for(rest)?;
+    }
     orchard.shrink_disks()?;
     let grove = &mut orchard.grove;
     for (endpoint, change) in
@@ -673,7 +694,7 @@ fn bans_and_rules_are_taken_while_all_disks_are_full() -> Verdict {
     {
         let request = grove.ask(SPARE, endpoint, change);
         grove.run_until("an answer", |grove| grove.answer(request).is_some())?;
-        assert_eq!(grove.answer(request).unwrap().status, 200, "{endpoint}");
+        assert_eq!(grove.answer(request).unwrap().status, 200, "{endpoint}, with {leaves} leaves");
     }
     assert!((0..NODES).all(|node| grove.cluster.is_banned_at(node, "eve")));
     Ok(())
