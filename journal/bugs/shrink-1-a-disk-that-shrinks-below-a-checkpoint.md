@@ -1,6 +1,6 @@
 # shrink-1: a disk that shrinks below what a checkpoint owes stops its shard
 
-2027-01-02 · storage · replaced in part by [More accidents of production](../decisions/more-accidents.md)
+2027-01-02 · disks · replaced in part by [More accidents of production](../decisions/more-accidents.md)
 
 It is fixed for the pages that small writes have changed. [A part remains](#what-remains).
 

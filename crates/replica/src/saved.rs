@@ -134,6 +134,22 @@ impl Manifest {
         Self::from_fields(record.strip_prefix(&[FORMAT_VERSION])?)
     }
 
+    /// Whether it only lists [instalments](loom_store::Instalments), and covers what the last one did. Any other covers an entry of
+    /// its own term.
+    pub(crate) fn is_interim(&self) -> bool {
+        self.covers.term < self.entry.term
+    }
+
+    /// How many of its newest segments are instalments.
+    pub(crate) fn instalments(&self) -> usize {
+        self.segments.iter().rev().take_while(|file| file.id.term > self.covers.term).count()
+    }
+
+    /// One that covers nothing has no members yet.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.members.is_well_formed() || self.covers == Position::default() && self.members == Members::default()
+    }
+
     /// The length of its segments.
     pub(crate) fn bytes(&self) -> u64 {
         self.segments.iter().map(|file| file.bytes).sum()

@@ -102,6 +102,8 @@ pub struct Counters {
     pub checkpoints: u64,
     /// Those that it began with all busy pages kept by its engine.
     pub busy_checkpoints: u64,
+    /// Interim manifests that it has saved, each for an instalment of a checkpoint.
+    pub instalments: u64,
     /// Bytes of segments and entries read to bring other replicas up to date.
     pub repair_bytes_read: u64,
     /// Bytes of those sent, which is more if some had to be sent again.

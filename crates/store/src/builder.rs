@@ -17,6 +17,8 @@ use crate::{SegmentId, SegmentPart};
 
 /// About one key in a thousand then passes a filter that it is not in.
 const FILTER_BITS_PER_KEY: usize = 16;
+/// An instalment grows to this share of those before it.
+const INSTALMENT_SHARE: u64 = 4;
 
 /// The sizes, before compression, at which each thing is closed.
 #[derive(Clone, Copy)]
@@ -69,6 +71,8 @@ pub struct Built {
     pub part: SegmentPart,
     /// About its size before compression.
     pub weight: usize,
+    /// If it ends an [instalment](super::instalments): all the segments that have been closed so far.
+    pub instalments: Option<Vec<SegmentFile>>,
 }
 
 pub struct Builder {
@@ -79,6 +83,9 @@ pub struct Builder {
     page_bytes: usize,
     built: VecDeque<Built>,
     files: Vec<SegmentFile>,
+    closed_weight: u64,
+    /// The weight of the first instalment, while each segment is one.
+    first_instalment: Option<u64>,
 }
 
 struct OpenSegment {
@@ -107,7 +114,35 @@ struct OpenPiece {
 
 impl Builder {
     pub fn new(ids: SegmentIds, sizes: Sizes) -> Self {
-        Self { ids, sizes, open: None, page_bytes: 0, built: VecDeque::new(), files: Vec::new() }
+        let (open, page_bytes, built, files, closed_weight, first_instalment) = Default::default();
+        Self { ids, sizes, open, page_bytes, built, files, closed_weight, first_instalment }
+    }
+
+    /// From now on each segment is an [instalment](super::instalments), from this weight up; or none is.
+    pub(super) fn set_instalments(&mut self, first_bytes: Option<u64>) {
+        self.first_instalment = first_bytes;
+    }
+
+    /// Adds an image of which no manifest may list only a part.
+    pub(super) fn add_indivisible(&mut self, key: &[u8], kind: Kind, is_settled: bool, run: &[u8]) {
+        self.close_if_full();
+        let first_instalment = self.first_instalment.take();
+        self.add_marked(key, kind, is_settled, run);
+        self.first_instalment = first_instalment;
+    }
+
+    fn within_instalment(&self, bytes: u64) -> u64 {
+        self.first_instalment.map_or(bytes, |first| first.max(self.closed_weight / INSTALMENT_SHARE).min(bytes))
+    }
+
+    fn most_of_page(&self) -> usize {
+        usize::try_from(self.within_instalment(self.sizes.image)).unwrap_or(usize::MAX)
+    }
+
+    fn close_if_full(&mut self) {
+        if self.open.as_ref().is_some_and(|open| open.weight >= self.within_instalment(self.sizes.segment)) {
+            self.close_segment();
+        }
     }
 
     /// Adds a page's image, or with [`Kind::Continued`] more of the last one.
@@ -119,16 +154,15 @@ impl Builder {
 
     /// The same for a page that may be [settled](loom_pages::Write::SETTLE).
     pub(super) fn add_marked(&mut self, key: &[u8], mut kind: Kind, is_settled: bool, mut run: &[u8]) {
-        let most = usize::try_from(self.sizes.image).unwrap_or(usize::MAX);
         loop {
-            if kind == Kind::Continued && self.page_bytes >= most {
+            if kind == Kind::Continued && self.page_bytes >= self.most_of_page() {
                 self.close_segment();
                 kind = Kind::Delta;
             }
             if kind != Kind::Continued {
                 self.page_bytes = 0;
             }
-            let (part, rest) = run.split_at(end_of_write_at(run, most - self.page_bytes));
+            let (part, rest) = run.split_at(end_of_write_at(run, self.most_of_page() - self.page_bytes));
             self.add_to_one_segment(key, kind, is_settled, part);
             self.page_bytes += part.len();
             if rest.is_empty() {
@@ -139,8 +173,8 @@ impl Builder {
     }
 
     fn add_to_one_segment(&mut self, key: &[u8], mut kind: Kind, is_settled: bool, mut run: &[u8]) {
-        if kind != Kind::Continued && self.open.as_ref().is_some_and(|open| open.weight >= self.sizes.segment) {
-            self.close_segment();
+        if kind != Kind::Continued {
+            self.close_if_full();
         }
         let open = self.open.get_or_insert_with(|| OpenSegment::new(self.ids.next(), self.sizes));
         if kind != Kind::Continued {
@@ -179,7 +213,9 @@ impl Builder {
         block::append(open.id, open.offset, Codec::Lz4, &index, &mut data);
         self.files.push(SegmentFile { id: open.id, index_offset: open.offset, bytes: open.offset + data.len() as u64 });
         let part = SegmentPart { segment: open.id, offset: open.offset, pages: 0, data: data.into() };
-        self.built.push_back(Built { part, weight: index.len() });
+        self.closed_weight += open.weight;
+        let instalments = self.first_instalment.map(|_| self.files.clone());
+        self.built.push_back(Built { part, weight: index.len(), instalments });
     }
 
     /// Forgets all that was added. No manifest will list the parts that have been taken.
@@ -283,7 +319,8 @@ impl OpenSegment {
         self.offset += data.len() as u64;
         self.weight += weight as u64;
         self.pieces.push(Piece { last_key, directory: (directory_offset, self.offset), weight_through: self.weight });
-        Some(Built { part: SegmentPart { segment: self.id, offset, pages, data: data.into() }, weight })
+        let part = SegmentPart { segment: self.id, offset, pages, data: data.into() };
+        Some(Built { part, weight, instalments: None })
     }
 }
 

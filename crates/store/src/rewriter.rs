@@ -14,6 +14,7 @@ use super::chains::Chains;
 use super::cleaning::{Spare, StepBudget, choose_fates};
 use super::copying::{Copying, Workspace, folded};
 use super::directory::Kind;
+use super::instalments::{Instalments, left_to_image};
 use super::ledger::Ledger;
 use super::segment::Found;
 use super::segments::{Segments, chain_bytes};
@@ -34,6 +35,8 @@ pub struct Older {
     pub garbage: Vec<u64>,
     /// From the checkpoint that made that manifest, if it was of this term.
     pub notes: Option<Notes>,
+    /// If it is to be made in those. It then writes only what it must, and leaves the garbage for the next to count.
+    pub instalments: Option<Instalments>,
 }
 
 /// What a checkpoint leaves in memory for the next.
@@ -69,6 +72,8 @@ pub struct Rewriter {
     done: usize,
     /// Once a read has failed, it starts over and reads nothing. So even a shard's only replica goes on trimming its log.
     avoids_reads: bool,
+    /// The instalments of earlier terms, if it is made in instalments. It reads nothing else.
+    carried: Option<Segments>,
     failure: Option<DiskError>,
     copied_bytes: u64,
     spare: Spare,
@@ -90,7 +95,9 @@ impl Rewriter {
         sizes: Sizes,
         spare: Spare,
     ) -> (Self, Vec<Place>) {
-        let (Older { segments, garbage, notes }, sorted) = (older, tail.sorted());
+        let (Older { segments, garbage, notes, instalments }, sorted) = (older, tail.sorted());
+        let carried =
+            instalments.map(|it| Segments::new(segments.iter().skip(segments.iter().len() - it.carried).cloned()));
         let (kept, stored) = sorted.iter().partition(|&&place| tail.state(place) == PageState::Kept);
         let Notes { chains, squeeze, thinning } = notes.unwrap_or_else(|| Notes {
             chains: Chains::new(&segments),
@@ -107,7 +114,8 @@ impl Rewriter {
             to_survey: Vec::new(),
             stored,
             done: 0,
-            avoids_reads: false,
+            avoids_reads: carried.is_some(),
+            carried,
             failure: None,
             copied_bytes: 0,
             spare,
@@ -115,7 +123,10 @@ impl Rewriter {
             context_bytes: 0,
             scratch: Default::default(),
         };
-        if let Err(error) = rewriter.plan_copying(reader, garbage, &sorted) {
+        rewriter.builder.set_instalments(instalments.map(|it| it.first_bytes));
+        if !rewriter.avoids_reads
+            && let Err(error) = rewriter.plan_copying(reader, garbage, &sorted)
+        {
             rewriter.start_over(error);
         }
         (rewriter, kept)
@@ -252,6 +263,8 @@ impl Rewriter {
         delta.clear();
         self.scratch = (run, delta);
         if self.done == self.stored.len() {
+            // The last needs no interim manifest.
+            self.builder.set_instalments(None);
             self.builder.close_segment();
         }
         Ok(())
@@ -273,6 +286,13 @@ impl Rewriter {
         let is_settled = tail.is_settled(place) == Some(true);
         if is_settled {
             run.truncate(run.len() - Write::SETTLE.encoded_len());
+        }
+        if self.carried.is_some() {
+            match self.image_remainder(reader, place, is_settled, run) {
+                Ok(()) => return Ok(()),
+                Err(error) => (self.failure, self.carried) = (Some(error), None),
+            }
+            self.builder.set_instalments(None);
         }
         // A delta is right for a new page too, and a short run is seldom one, so it is not worth asking every filter.
         let may_be_new = is_table(key) || is_chunk(key) || run.len() > 2 * self.spare.delta_charge;
@@ -298,6 +318,29 @@ impl Rewriter {
         }
         if !image.is_empty() || self.ledger.segments.may_hold(key) {
             self.builder.add_marked(key, kind, is_settled, image);
+        }
+        Ok(())
+    }
+
+    /// Images what the instalments of earlier terms lack of a page's `run`.
+    fn image_remainder(
+        &mut self,
+        reader: &dyn Reader,
+        place: Place,
+        is_settled: bool,
+        run: &[u8],
+    ) -> Result<(), DiskError> {
+        let (Ledger { tail, segments, .. }, mut delta) = (&self.ledger, Vec::new());
+        let (key, carried) = (tail.key(place), self.carried.as_mut().expect("it is made in instalments"));
+        squash(run, &mut delta)?;
+        let Some(rest) = left_to_image(reader, carried, (key, is_settled), delta)? else { return Ok(()) };
+        let (is_erased, is_new) = (writes(&rest).next() == Some(Ok(Write::ERASE)), !segments.may_hold(key));
+        let (kind, image) = if is_erased || is_new { (Kind::Whole, fold(&[&rest])?) } else { (Kind::Delta, rest) };
+        if tail.state(place) == PageState::Lent {
+            // It has cells that the tail has not written, so a part of it would lose the others.
+            self.builder.add_indivisible(key, kind, is_settled, &image);
+        } else if !image.is_empty() || !is_new {
+            self.builder.add_marked(key, kind, is_settled, &image);
         }
         Ok(())
     }

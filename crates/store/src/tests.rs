@@ -86,7 +86,10 @@ impl Shard {
         tail.add_logged(self.batch.take()).unwrap();
         let stale_segments = self.renewal.begin_step(self.now_ms, PERIOD, self.segments.len());
         let (segments, garbage) = (Segments::new(self.segments.clone()), self.garbage.clone());
-        let (spare, older) = (Spare { stale_segments, ..spare }, Older { segments, garbage, notes: self.notes.take() });
+        let (spare, older) = (
+            Spare { stale_segments, ..spare },
+            Older { segments, garbage, notes: self.notes.take(), instalments: None },
+        );
         self.files.read_bytes.set(0);
         let (mut rewriter, _) = Rewriter::plan(&self.files, tail.into(), older, self.ids.clone(), SIZES, spare);
         rewriter.advance(&self.files, usize::MAX);

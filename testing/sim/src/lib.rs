@@ -27,8 +27,8 @@ pub use cluster::{
 pub use plan::Shape;
 pub use seeds::{
     FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, FIRST_PROGRAMS_SEED, Failure, MIRROR_SEEDS, NAMESAKE_SEEDS,
-    OVERLOAD_SEEDS, RANGE_SEEDS, REALM_SEEDS, RETIREMENT_SEEDS, STRAINED_SEEDS, Summary, TASK_SEEDS, TIMER_SEEDS,
-    for_each_seed, run_seed, run_seed_with_backups,
+    OVERLOAD_SEEDS, RANGE_SEEDS, REALM_SEEDS, RETIREMENT_SEEDS, SHORT_TERM_SEEDS, STRAINED_SEEDS, Summary, TASK_SEEDS,
+    TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
 };
 pub use simulation::{EventHandle, Simulation};
 pub use trace::print_trace;

@@ -172,6 +172,8 @@ pub(crate) struct Plan {
     /// Whether most clients give up the events that are declined.
     pub(crate) gives_up: bool,
     pub(crate) strain: Option<Strain>,
+    /// If set, a term ends within its checkpoint once it has proposed about so many bytes of images.
+    pub(crate) images_in_term: Option<u64>,
 }
 
 impl Plan {
@@ -201,6 +203,7 @@ impl Plan {
             absent: None,
             gives_up: false,
             strain: None,
+            images_in_term: None,
         }
     }
 

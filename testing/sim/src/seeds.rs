@@ -118,6 +118,9 @@ pub const RANGE_SEEDS: Range<u64> = 6_300_000_000..6_400_000_000;
 /// These seeds play the fair (visits, outputs for groups, a feed, a shared table, and calls by name).
 pub const FAIR_SEEDS: Range<u64> = 6_400_000_000..6_500_000_000;
 
+/// In these seeds terms end within their checkpoints. Even ones rewrite an orchard on small disks.
+pub const SHORT_TERM_SEEDS: Range<u64> = 6_800_000_000..6_900_000_000;
+
 /// In these seeds handlers and reads take time, links have a rate, disks have a size, and nodes differ in their settings.
 /// They play every workload in turn.
 pub const STRAINED_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
@@ -135,6 +138,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
         _ if STRAINED_SEEDS.contains(&seed) => run_strained(seed, backups),
+        _ if SHORT_TERM_SEEDS.contains(&seed) => run_with_short_terms(seed, backups),
         _ if RETIREMENT_SEEDS.contains(&seed) => run_with_retirements(seed, backups),
         (_, true) if OVERLOAD_SEEDS.contains(&seed) => run::<Emberfall>(seed, backups),
         (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
@@ -227,6 +231,20 @@ fn run_strained(seed: u64, backups: bool) -> Result<Summary, Violation> {
         _ => follow::<Caravan>,
     };
     follow(&plan, random, backups)
+}
+
+fn run_with_short_terms(seed: u64, backups: bool) -> Result<Summary, Violation> {
+    let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
+    let mut plan = Plan::draw(&mut random);
+    if seed.is_multiple_of(2) {
+        plan.strain_disks(&mut random);
+        plan.shorten_terms(&mut random, &[4 << 10, 12 << 10, 30 << 10]);
+        return follow::<Orchard<true, true>>(&plan, random, backups);
+    }
+    plan.shape.tuning.replicas.message_bytes = 300;
+    plan.shorten_terms(&mut random, &[300, 1000, 4000]);
+    let workloads = [follow::<Grove>, follow::<Emberfall>, follow::<Caravan>, follow::<Programs>];
+    workloads[seed as usize / 2 % workloads.len()](&plan, random, backups)
 }
 
 fn run_with_retirements(seed: u64, backups: bool) -> Result<Summary, Violation> {

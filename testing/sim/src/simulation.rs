@@ -419,6 +419,7 @@ impl<W: Workload> Simulation<W> {
         for counters in self.cluster.counters() {
             cases.add("start with lent pages", counters.starts_with_loans as usize);
             cases.add("checkpoint of busy pages", counters.busy_checkpoints as usize);
+            cases.add("instalment of a checkpoint", counters.instalments as usize);
             cases.add("page preloaded", counters.pages_preloaded as usize);
             cases.add("former leader kept warm", counters.legacies_used as usize);
         }

@@ -83,6 +83,16 @@ impl Plan {
         self.add_strain(random);
     }
 
+    /// For terms that end within each checkpoint, which is slow enough to be met. In half of the runs nothing else fails.
+    pub(crate) fn shorten_terms(&mut self, random: &mut Random, images_in_term: &[u64]) {
+        self.images_in_term = Some(random.pick(images_in_term));
+        self.shape.tuning.replicas.image_bytes_per_second = random.pick(images_in_term) as usize * 20;
+        (self.is_gentle, self.duration) = (false, ms(random.pick(&[8000, 20_000])));
+        if random.one_in(2) {
+            self.faults.clear();
+        }
+    }
+
     /// For events that take longer than an election, to run or to send.
     pub(crate) fn strain_leaders(&mut self, random: &mut Random) {
         self.make_room_for_an_orchard(random);

@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 
 use loom_sim::{
     FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, Failure, MIRROR_SEEDS, NAMESAKE_SEEDS, OVERLOAD_SEEDS,
-    RANGE_SEEDS, REALM_SEEDS, RETIREMENT_SEEDS, STRAINED_SEEDS, Summary, TASK_SEEDS, TIMER_SEEDS, for_each_seed,
-    run_seed, run_seed_with_backups,
+    RANGE_SEEDS, REALM_SEEDS, RETIREMENT_SEEDS, SHORT_TERM_SEEDS, STRAINED_SEEDS, Summary, TASK_SEEDS, TIMER_SEEDS,
+    for_each_seed, run_seed, run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -102,6 +102,12 @@ fn nothing_reaches_a_namesake_through_any_faults() {
 fn shards_retire_through_any_faults_and_nothing_is_lost() {
     let total = play(RETIREMENT_SEEDS.take(48), run_seed_with_backups);
     expect(&total, &[("shard retired", 50)]);
+}
+
+#[test]
+fn terms_that_end_within_their_checkpoints_cost_only_time() {
+    let total = play(SHORT_TERM_SEEDS.take(48), run_seed_with_backups);
+    expect(&total, &[("checkpoint cut short", 500), ("instalment of a checkpoint", 200)]);
 }
 
 #[test]

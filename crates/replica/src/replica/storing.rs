@@ -35,6 +35,9 @@ pub(super) struct Store {
     files: BTreeMap<SegmentId, u64>,
     /// The term of the last entry that was applied.
     term: Term,
+    /// How many terms have begun since the last manifest, and how many of those found the images of an unfinished checkpoint.
+    new_terms: usize,
+    cut_checkpoints: usize,
     /// The segments that are no longer needed once the manifest at this position is saved.
     dead: Vec<(Position, SegmentId)>,
     /// They have not been submitted. The bytes also count those of the open job.
@@ -69,6 +72,8 @@ impl Store {
             saving: 0,
             files,
             term: Term::NONE,
+            new_terms: 0,
+            cut_checkpoints: 0,
             dead: Vec::new(),
             parts: Vec::new(),
             unwritten_bytes: 0,
@@ -102,6 +107,14 @@ impl Store {
 
     pub(super) fn applied_bytes(&self) -> u64 {
         self.bytes_through[self.bytes_through.len() - 1]
+    }
+
+    pub(super) fn new_terms(&self) -> usize {
+        self.new_terms
+    }
+
+    pub(super) fn cut_checkpoints(&self) -> usize {
+        self.cut_checkpoints
     }
 
     pub(super) fn first_change(&self) -> Option<Moment> {
@@ -140,11 +153,14 @@ impl Store {
         self.term = term;
         let listed: BTreeSet<_> = self.latest().segments.iter().map(|file| file.id).collect();
         let abandoned = self.files.extract_if(.., |id, _| id.term < term && !listed.contains(id));
-        let abandoned: BTreeSet<_> = abandoned.map(|(id, _)| id).collect();
-        for part in self.parts.extract_if(.., |part| abandoned.contains(&part.segment)) {
+        let abandoned: BTreeMap<_, _> = abandoned.collect();
+        self.new_terms += usize::from(term > self.latest().entry.term);
+        // A leftover from before a restart has no length, and counts once the replay has got past it.
+        self.cut_checkpoints += usize::from(abandoned.values().any(|&bytes| bytes > 0));
+        for part in self.parts.extract_if(.., |part| abandoned.contains_key(&part.segment)) {
             self.unwritten_bytes -= part.data.len();
         }
-        self.dead.extend(abandoned.into_iter().map(|id| (Position::default(), id)));
+        self.dead.extend(abandoned.into_keys().map(|id| (Position::default(), id)));
     }
 
     fn add_manifest(&mut self, now: Moment, manifest: Manifest) -> Result<(), DiskError> {
@@ -158,6 +174,7 @@ impl Store {
         let left_out = std::mem::replace(&mut self.files, live);
         self.dead.extend(left_out.into_keys().map(|id| (manifest.entry, id)));
         self.first_change = if manifest.covers == manifest.entry { None } else { Some(now) };
+        (self.new_terms, self.cut_checkpoints) = (0, 0);
         self.unsaved.push_back(manifest);
         Ok(())
     }
@@ -281,10 +298,14 @@ impl Replica {
         for manifest in store.unsaved.drain(..std::mem::take(&mut store.saving)) {
             let index = manifest.entry.index;
             assert!(index <= self.writer.flushed, "the manifest at {index} is ahead of the flushed log");
-            store.untrimmed.push_back(manifest.covers.index);
+            if manifest.is_interim() {
+                self.counters.instalments += 1;
+            } else {
+                store.untrimmed.push_back(manifest.covers.index);
+                self.counters.checkpoints += 1;
+                self.disk_wait.note_checkpoint();
+            }
             store.saved = manifest;
-            self.counters.checkpoints += 1;
-            self.disk_wait.note_checkpoint();
         }
     }
 

@@ -97,6 +97,13 @@ impl Cluster {
         lanes.flat_map(|core| core.lane.replicas()).filter(|replica| replica.is_tail_full()).count()
     }
 
+    /// The nodes with a leader that is amid a checkpoint, and has proposed at least so many bytes of images in its term.
+    pub fn amid_checkpoints(&self, image_bytes: u64) -> Vec<usize> {
+        let is_amid = |replica: &Replica| replica.is_checkpointing() && replica.imaged_bytes() >= image_bytes;
+        let lanes = |node: usize| self.machines[node].process.iter().flat_map(|process| &process.lanes);
+        (0..self.size()).filter(|&node| lanes(node).flat_map(|core| core.lane.replicas()).any(is_amid)).collect()
+    }
+
     /// What the replicas of the running processes have counted.
     pub(crate) fn counters(&self) -> impl Iterator<Item = loom_replica::Counters> {
         let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);

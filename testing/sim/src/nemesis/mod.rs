@@ -85,6 +85,7 @@ impl<'a, W: Workload> Nemesis<'a, W> {
                 self.strike(fault, node, lasts);
             }
             due.into_iter().for_each(|(_, sequel)| self.follow(sequel));
+            self.plan.images_in_term.into_iter().for_each(|bytes| self.cut_checkpoints_short(bytes));
             self.simulation.run_for(TICK)?;
             let full_tails = self.simulation.cluster.full_tails();
             self.simulation.cluster.cases.add("tick with a full tail", full_tails);

@@ -18,6 +18,17 @@ impl<W: Workload> Nemesis<'_, W> {
         self.strike_targeted_round(voters, rounds);
     }
 
+    /// Takes each leader away that is amid a checkpoint, and has proposed about so many bytes of images in its term.
+    pub(super) fn cut_checkpoints_short(&mut self, image_bytes: u64) {
+        let least_bytes = image_bytes / 2 + self.random.below(image_bytes);
+        for node in self.simulation.cluster.amid_checkpoints(least_bytes) {
+            self.simulation.cluster.cases.add("checkpoint cut short", 1);
+            let (fault, lasts) =
+                (self.random.pick(&[Fault::Kill, Fault::PowerLoss]), self.random.between(ms(40), ms(300)));
+            self.strike(fault, node, lasts);
+        }
+    }
+
     /// The last round's victims are at the end of `voters`, and this round's are taken from the start.
     pub(super) fn strike_targeted_round(&mut self, mut voters: Vec<usize>, rounds: u64) {
         if voters.is_empty() {

@@ -580,6 +580,35 @@ fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
     assert!(serves_after_new_data_with_only(100 << 10), "shrink-1: the shard served nothing until it was given room");
 }
 
+/// Each term is far too short for a checkpoint. Leaves are rewritten all the while, and the faults never end.
+#[test]
+fn checkpoints_end_within_small_disks_though_every_term_ends_within_one() -> Verdict {
+    const LEAVES: usize = 60;
+    let mut shape = Shape::of(NODES);
+    shape.tuning.replicas.image_bytes_per_second = 200 << 10;
+    let mut orchard = Orchard::plant_in(shape, 1 << 30, Some(2 * DISK_BYTES), LEAVES)?;
+    let (mut rewritten, mut open, mut kills) = (0, None, 0);
+    let deadline = orchard.grove.cluster.time() + ms(300_000);
+    while kills < 200 {
+        let grove = &mut orchard.grove;
+        assert!(grove.cluster.time() < deadline, "the shard has stopped after {kills} kills and {rewritten} writes");
+        if open.is_none_or(|handle| grove.outcome(handle).is_some()) {
+            let step = Step::Call((rewritten % LEAVES).to_string(), vec![Step::Noise(LEAF_BYTES + rewritten % 31)]);
+            open = Some(grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), vec![step])));
+            rewritten += 1;
+        }
+        grove.run_for(ms(2))?;
+        for node in grove.cluster.amid_checkpoints(12 << 10) {
+            grove.cluster.kill(node);
+            grove.cluster.start(node);
+            kills += 1;
+        }
+    }
+    // That is more than the disks could hold without checkpoints.
+    assert!(rewritten > 600, "only {rewritten} writes got through");
+    orchard.grove.finish()
+}
+
 /// A leader that leaves its checkpoint must not make the next one do the same, even if it is its own successor.
 #[test]
 fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict {

@@ -42,7 +42,7 @@ impl Replica {
         }
         let (period, reason) = self.present_period(checkpoints, is_short_of_memory);
         let is_past = |bytes: usize, period: usize| bytes > period.saturating_mul(checkpoints.percent as usize) / 100;
-        if is_past(checkpoints.logged_bytes, period) {
+        if is_past(checkpoints.logged_bytes, period) || checkpoints.inherited.needs_instalments {
             return Some((now, reason));
         }
         if is_past(checkpoints.stored_bytes, self.host.budget.max_period_in_memory(settings))

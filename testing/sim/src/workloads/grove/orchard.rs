@@ -21,7 +21,8 @@ const WATCHED_LEAVES: usize = 16;
 pub(crate) const DENSE_ORCHARD_BYTES: u64 = (DENSE_LEAVES * LEAF_BYTES) as u64;
 
 /// A dense one has many leaves, and stays the same size. The other has few, and some very large or slow events.
-pub struct Orchard<const IS_DENSE: bool> {
+/// One that `REWRITES` also replaces its leaves' noise, so that even its deltas are large.
+pub struct Orchard<const IS_DENSE: bool, const REWRITES: bool = false> {
     /// It knows nothing of the orchard, and so leaves it alone.
     grove: Grove,
     /// How many more large or slow events there may be.
@@ -36,7 +37,7 @@ fn leaf_path(leaf: usize) -> Path {
     child_path(&trunk(), &leaf.to_string())
 }
 
-impl<const IS_DENSE: bool> Orchard<IS_DENSE> {
+impl<const IS_DENSE: bool, const REWRITES: bool> Orchard<IS_DENSE, REWRITES> {
     const LEAVES: usize = if IS_DENSE { DENSE_LEAVES } else { WATCHED_LEAVES };
 
     fn at_some_leaves(&mut self, among: usize, step: Step) -> GroveEvent {
@@ -47,7 +48,7 @@ impl<const IS_DENSE: bool> Orchard<IS_DENSE> {
     }
 }
 
-impl<const IS_DENSE: bool> Workload for Orchard<IS_DENSE> {
+impl<const IS_DENSE: bool, const REWRITES: bool> Workload for Orchard<IS_DENSE, REWRITES> {
     type Event = GroveEvent;
 
     fn new(random: Random) -> Self {
@@ -86,6 +87,7 @@ impl<const IS_DENSE: bool> Workload for Orchard<IS_DENSE> {
                 self.grove.random.pick(&[large, GroveEvent::Plant(NAME.into(), 0)])
             }
             0..30 => self.grove.draw(),
+            30..70 if REWRITES => GroveEvent::Run(leaf, vec![Step::Noise(LEAF_BYTES + id as usize % 32)]),
             30..80 if IS_DENSE => self.at_some_leaves(Self::LEAVES, Step::Add(1)),
             _ => self.at_some_leaves(WATCHED_LEAVES, Step::Emit(id)),
         }
