@@ -6,13 +6,14 @@ use std::collections::VecDeque;
 use loom_pages::{Malformed, Shapes};
 use loom_units::{LogIndex, Moment};
 
+use super::interruption::{InterruptibleReader, Interruption};
 use super::segments::Segments;
 use super::tail::{Source, Tail};
 use super::warm::{Limits, WarmPages, WarmSet};
 use super::warm_page::WarmPage;
 use crate::Reader;
 
-/// A turn builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
+/// A turn builds about so many pages, or so many bytes of them.
 const PAGES_PER_TURN: usize = 256;
 const BYTES_PER_TURN: usize = 1 << 20;
 /// A warm standby builds so many new pages in any step. A step that reads more from the segments shows that the log is still
@@ -95,30 +96,34 @@ impl Standby {
     }
 
     /// Builds so many `turns`' worth of pages, from the `segments` of a manifest that `covers` an entry which has been added. No
-    /// older segments will do for the tail from now on.
+    /// older segments will do for the tail from now on. An `interruption` ends the building after the read that is under way.
     pub fn warm_up(
         &mut self,
         now: Moment,
-        reader: &dyn Reader,
+        (reader, interruption): (&dyn Reader, &Interruption),
         (mut segments, covers): (Segments, LogIndex),
         limits: Limits,
         turns: usize,
     ) -> Result<(), Malformed> {
-        let has_trimmed = self.trim(covers)?;
+        let (reader, has_trimmed) = (&InterruptibleReader(reader, interruption), self.trim(covers)?);
         let (set, _) = self.warm.get_or_insert_with(|| (WarmSet::of_tail(now, &self.tail, limits), limits));
         if has_trimmed || set.is_overfull(limits.max_bytes) {
             set.sweep(now, self.covered, limits)?;
         }
         if turns > 0 && !self.has_listed_segments && set.queued_pages() >= limits.many_pages {
-            self.has_listed_segments = true;
             let weight = limits.recent_weight.min(set.queued_pages() as u64 * WEIGHT_PER_COLD_PAGE);
             segments.visit_recent_keys(reader, weight, |key| {
                 _ = (limits.is_wanted)(key).then(|| set.want(now, key, limits))
             });
+            self.has_listed_segments = !interruption.is_requested();
         }
         let max_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
         let (mut tried, mut read_bytes, mut from_segments, mut runs) = (0, 0, 0, Vec::new());
-        while set.queued_pages() > 0 && tried < max_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
+        while set.queued_pages() > 0
+            && tried < max_pages
+            && read_bytes < turns.max(1) * BYTES_PER_TURN
+            && !interruption.is_requested()
+        {
             let has_capacity = set.bytes() < limits.max_bytes;
             if has_capacity && tried % PAGES_PER_TURN == 0 {
                 self.tail.prefetch_runs(set.coming_keys(PAGES_PER_TURN.min(max_pages - tried)));

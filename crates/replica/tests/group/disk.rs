@@ -43,6 +43,7 @@ pub(crate) struct MemoryDisk {
     pub(crate) budget: RefCell<Rc<Budget>>,
     /// The length of each segment when the page store was last flushed.
     pub(crate) flushed_lengths: RefCell<BTreeMap<SegmentId, usize>>,
+    pub(crate) segment_reads: Cell<usize>,
     /// All the disks of a world share it.
     pub(crate) audit: Rc<RefCell<Audit>>,
     /// The audit knows one history only, so it ends with a salvage.
@@ -181,6 +182,7 @@ impl Reader for MemoryDisk {
     }
 
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.segment_reads.update(|reads| reads + 1);
         let directory = self.directory.borrow();
         let mut bytes = Sound(&directory).read_segment(shard, segment, range.clone())?;
         if let Some(offset) =

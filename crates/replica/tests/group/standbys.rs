@@ -35,6 +35,30 @@ fn an_heir_takes_over_with_its_pages_built_and_needs_no_side_job() {
     world.check_pages(3);
 }
 
+#[test]
+fn an_heir_that_takes_over_does_not_end_its_step_of_warming_up() {
+    let mut world = World::five();
+    world.nodes.iter().for_each(|node| node.disk.skips_audit.set(true));
+    world.write_to_many_pages(b'p');
+    world.run(8000);
+    world.replica(0).name_heir(Some(id(3)));
+    world.run(1000);
+    world.nodes[3].side_jobs_wait_until = Moment::NEVER;
+    let mut batch = Batch::default();
+    (0..100).for_each(|page| batch.write(&[b'p', page], Write::Put(b"more", b"")));
+    world.replica(0).propose(&batch.take()).unwrap();
+    world.run(300);
+    world.kill(0);
+    world.refuse(0);
+    world.run_until("the heir leads", |world| world.replica(3).leading_term().is_some());
+    assert_eq!(world.nodes[3].disk.side_jobs.borrow().len(), 1, "no step is under way");
+    let (disk, before) = (world.nodes[3].disk.clone(), world.nodes[3].disk.segment_reads.get());
+    let step = disk.side_jobs.borrow_mut().pop_front().unwrap();
+    step.run(&*disk);
+    assert_eq!(disk.segment_reads.get(), before);
+    world.run_until("the heir serves", |world| world.replica(3).serving_term().is_some());
+}
+
 /// A leader that inherits a long tail begins a checkpoint at once.
 #[test]
 fn an_heir_drops_the_tail_that_manifests_cover_though_it_saves_them_late() {

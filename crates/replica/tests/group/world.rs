@@ -338,6 +338,16 @@ impl World {
         }
     }
 
+    /// Commits one write to each of a hundred pages, which fills a block of its own.
+    pub(crate) fn write_to_many_pages(&mut self, prefix: u8) {
+        for page in 0..100 {
+            let mut batch = Batch::default();
+            batch.write(&[prefix, page], Write::Put(b"cell", &[page; 600]));
+            self.replica(0).propose(&batch.take()).unwrap();
+            self.run(5);
+        }
+    }
+
     /// Proposes a marker that is never removed, and some churn, if this replica takes it.
     pub(crate) fn propose(&mut self, node: usize) {
         let Some(replica) = self.nodes[node].replica.as_ref().filter(|replica| replica.has_capacity()) else { return };
