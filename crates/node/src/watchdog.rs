@@ -2,8 +2,8 @@
 //!
 //! A lane sends no heartbeat within a turn. If a long turn cost it its shard, the next leader would repeat that turn,
 //! and so on without end. So while the lane's thread is seen to work, the watchdog *vouches* for it to the other
-//! replicas, which put their elections off. A lane that waits for its disk or gets no core is vouched for only once, since
-//! most such stalls are short. A process that is dead or paused has no watchdog, and so is replaced soonest.
+//! replicas, which put their elections off. For a while, so it does for a lane whose reads keep ending. One whose read hangs, or that
+//! gets no core, is vouched for only once, since most such stalls are short. A process that is dead or paused has no watchdog, and so is replaced soonest.
 //!
 //! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
@@ -18,6 +18,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -50,6 +51,8 @@ const LONG_TURN: Duration = Duration::from_millis(25);
 const VOUCH_INTERVAL: Duration = Duration::from_millis(100);
 /// For so long beyond the handler limit at most, in case Loom itself should go round in circles.
 const MAX_OWN_WORK: Duration = Duration::from_secs(30);
+/// And for so long if it only reads, since another node's disk may be faster.
+const MAX_READING: Duration = Duration::from_secs(5);
 
 /// What has been seen of one long turn of a lane.
 struct WatchedTurn {
@@ -58,11 +61,18 @@ struct WatchedTurn {
     vouched: Moment,
     /// The thread as it was then, or when it was first seen.
     thread: Option<ThreadState>,
+    /// The lane's count of reads at the last poll, and whether one has ended since it was last vouched for.
+    reads: Option<u64>,
+    has_read: bool,
 }
 
 impl WatchedTurn {
     fn new(began: Moment, thread: Option<ThreadState>) -> Self {
-        Self { began, vouched: began, thread }
+        Self { began, vouched: began, thread, reads: None, has_read: false }
+    }
+
+    fn note_reads(&mut self, reads: u64) {
+        self.has_read |= self.reads.replace(reads).is_some_and(|before| before < reads);
     }
 
     /// Takes in one more poll, and returns whether to vouch for the lane now.
@@ -75,9 +85,10 @@ impl WatchedTurn {
             _ => run.is_none_or(|run| !run.is_loading),
         };
         let is_due = now - self.vouched >= VOUCH_INTERVAL && now - self.began < limit.saturating_add(MAX_OWN_WORK);
-        let vouches = is_due && (is_working || self.vouched == self.began);
+        let is_reading = self.has_read && now - self.began < MAX_READING;
+        let vouches = is_due && (is_working || is_reading || self.vouched == self.began);
         if vouches {
-            (self.vouched, self.thread) = (now, thread);
+            (self.vouched, self.thread, self.has_read) = (now, thread, false);
         }
         vouches
     }
@@ -252,6 +263,7 @@ fn watch_turn(node: &Arc<Node>, index: usize, watched: Option<WatchedTurn>) -> O
     let run = lane.probe.look().or_else(|| {
         lane.code_probe.look().map(|(run, _)| ProbeSample { run, is_loading: false, allowance: Duration::ZERO })
     });
+    watched.note_reads(lane.ended_reads.get().map_or(0, |reads| reads.load(Relaxed)));
     if watched.observe(now, run, thread, node.config.handler_limit) {
         node.acceptor.spawn(peers::vouch(node.clone(), index));
     }
@@ -448,6 +460,17 @@ mod tests {
         for (run, is_asleep) in [(None, true), (None, false), (IN_LOAD, true), (IN_LOAD, false), (IN_HANDLER, false)] {
             assert_eq!(vouchings(run, is_asleep, 0), [VOUCH_INTERVAL]);
         }
+    }
+
+    #[test]
+    fn a_lane_whose_slow_reads_keep_ending_is_vouched_for_after_each_but_only_for_a_while() {
+        let thread = Some(ThreadState { is_asleep: true, cpu_ticks: 0, page_faults: 0 });
+        let mut watched = WatchedTurn::new(Moment(0), thread);
+        let vouched = (1..=1200).filter(|&poll| {
+            watched.note_reads(u64::from(poll / 4));
+            watched.observe(Moment(0) + BUSY_POLL * poll, None, thread, Duration::from_secs(2))
+        });
+        assert_eq!(Vec::from_iter(vouched), Vec::from_iter([2].into_iter().chain((4..100).step_by(4))));
     }
 
     #[cfg(target_os = "linux")]

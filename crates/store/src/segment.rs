@@ -18,12 +18,17 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{self, BLOCK_BYTES, BULK_BLOCKS};
 use super::directory::{Directory, Encoding, Item, Kind};
+use super::listing::successor;
 use super::locator::Locator;
 use crate::segment_file::SegmentFile;
 use crate::{DiskError, Reader};
 
 /// A cursor keeps the last block that it has read, unless that is longer than this.
 const MAX_KEPT_BLOCK: usize = 2 * BULK_BLOCKS * BLOCK_BYTES;
+/// The keys of a shard's tables come before this one.
+const FIRST_CONTEXT_KEY: &[u8] = b"/";
+/// A [head](Segment::read_head) has at most so many keys.
+const MAX_HEAD_KEYS: usize = 1024;
 
 /// From data format 7 on, the [`Encoding`] of the directories follows it, and from format 8 on, the weight of the tombstones.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,6 +60,8 @@ pub struct Segment {
     filter: Filter,
     encoding: Encoding,
     tombstone_weight: u64,
+    /// Its first keys, each with whether it is a tombstone, if they have been read.
+    head: Vec<(Box<[u8]>, bool)>,
 }
 
 impl Segment {
@@ -71,7 +78,23 @@ impl Segment {
             filter: Filter::from_bytes(&filter).ok_or_else(damaged)?,
             encoding,
             tombstone_weight,
+            head: Vec::new(),
         })
+    }
+
+    /// Reads the keys of its tables, and the first beyond them. An engine lists those on its lane when it opens, which would
+    /// otherwise take a read for each segment.
+    pub fn read_head(mut self, reader: &dyn Reader) -> Result<Self, DiskError> {
+        for piece in 0..self.pieces.len() {
+            let directory = self.read_directory(reader, piece)?;
+            for item in directory.items.iter().filter(|item| item.kind != Kind::Continued) {
+                self.head.push((directory.key(item).into(), item.is_tombstone()));
+                if directory.key(item) >= FIRST_CONTEXT_KEY || self.head.len() == MAX_HEAD_KEYS {
+                    return Ok(self);
+                }
+            }
+        }
+        Ok(self)
     }
 
     pub fn file(&self) -> SegmentFile {
@@ -235,6 +258,12 @@ impl Cursor {
         from: &[u8],
         mut visit: impl FnMut(&[u8], bool) -> bool,
     ) -> Result<(), DiskError> {
+        let head = &self.segment.head;
+        if !head[head.partition_point(|(key, _)| **key < *from)..].iter().all(|(key, is_gone)| visit(key, *is_gone)) {
+            return Ok(());
+        }
+        let beyond_head = head.last().map(|(last, _)| successor(last)).unwrap_or_default();
+        let from = from.max(&beyond_head);
         for piece in self.segment.first_piece_reaching(from)..self.segment.pieces.len() {
             let directory = self.directory(reader, piece)?;
             let skipped = directory.items.partition_point(|item| directory.key(item) < from);

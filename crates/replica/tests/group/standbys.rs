@@ -59,6 +59,24 @@ fn an_heir_that_takes_over_does_not_end_its_step_of_warming_up() {
     world.run_until("the heir serves", |world| world.replica(3).serving_term().is_some());
 }
 
+/// Its engine does that on the lane, when it opens.
+#[test]
+fn a_cold_leader_lists_its_tables_without_a_read() {
+    let mut world = World::five();
+    world.nodes.iter().for_each(|node| node.disk.skips_audit.set(true));
+    world.write_to_many_pages(b'!');
+    world.write_to_many_pages(b'/');
+    world.run(8000);
+    world.kill(0);
+    world.run_until("another serves", |world| world.leader().is_some());
+    let leader = world.leader().unwrap();
+    let (pages, disk) = (world.replica(leader).served_pages().unwrap(), world.nodes[leader].disk.clone());
+    let before = disk.segment_reads.get();
+    assert_eq!(pages.possible_keys(b"!", None, 1000).unwrap().0.len(), 100);
+    assert_eq!(disk.segment_reads.get(), before);
+    assert_eq!(pages.possible_keys(b"/", None, 1000).unwrap().0.len(), 100);
+}
+
 /// A leader that inherits a long tail begins a checkpoint at once.
 #[test]
 fn an_heir_drops_the_tail_that_manifests_cover_though_it_saves_them_late() {
