@@ -104,6 +104,23 @@ fn a_leader_keeps_the_segments_of_a_stalled_snapshot_only_for_a_part_of_the_time
 }
 
 #[test]
+fn a_snapshot_ends_under_endless_writes_though_the_disk_can_keep_no_log_for_it() {
+    let mut world = World::five_with(Settings { snapshot_bytes_per_second: 2000, ..small_settings() });
+    world.write(3000);
+    world.nodes[0].disk.space.set(Some(Space { bytes: 32 << 20, free_bytes: 16 << 20, log_bytes: 11 << 20 }));
+    world.restart_with(4, DataDirectory::default());
+    let confirmed = world.confirmed.len();
+    let took = world.run_until("the follower has caught up", |world| {
+        if !world.replica(0).is_tail_full() {
+            (0..8).for_each(|_| world.propose(0));
+        }
+        snapshots_installed(world, 4) > 0 && world.view(4).applied >= world.view(0).checkpointed
+    });
+    assert!(took < Duration::from_secs(5) && world.confirmed.len() > confirmed + 100, "{took:?}");
+    world.settle();
+}
+
+#[test]
 fn a_snapshot_goes_on_when_the_disk_has_room_again() {
     let mut world = World::five();
     world.write(200);
