@@ -109,14 +109,15 @@ fn a_snapshot_ends_under_endless_writes_though_the_disk_can_keep_no_log_for_it()
     world.write(3000);
     world.nodes[0].disk.space.set(Some(Space { bytes: 32 << 20, free_bytes: 16 << 20, log_bytes: 11 << 20 }));
     world.restart_with(4, DataDirectory::default());
-    let confirmed = world.confirmed.len();
-    let took = world.run_until("the follower has caught up", |world| {
+    let (confirmed, deadline) = (world.confirmed.len(), world.now + Duration::from_secs(2));
+    world.run_until("the follower has caught up", |world| {
+        assert!(world.now < deadline, "every snapshot is outrun");
         if !world.replica(0).is_tail_full() {
             (0..8).for_each(|_| world.propose(0));
         }
         snapshots_installed(world, 4) > 0 && world.view(4).applied >= world.view(0).checkpointed
     });
-    assert!(took < Duration::from_secs(5) && world.confirmed.len() > confirmed + 100, "{took:?}");
+    assert!(world.confirmed.len() > confirmed + 100, "the writes have stood still");
     world.settle();
 }
 

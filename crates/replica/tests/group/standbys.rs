@@ -51,11 +51,11 @@ fn an_heir_that_takes_over_does_not_end_its_step_of_warming_up() {
     world.kill(0);
     world.refuse(0);
     world.run_until("the heir leads", |world| world.replica(3).leading_term().is_some());
-    assert_eq!(world.nodes[3].disk.side_jobs.borrow().len(), 1, "no step is under way");
+    assert!(world.replica(3).serving_term().is_none(), "no step is under way");
     let (disk, before) = (world.nodes[3].disk.clone(), world.nodes[3].disk.segment_reads.get());
-    let step = disk.side_jobs.borrow_mut().pop_front().unwrap();
-    step.run(&*disk);
-    assert_eq!(disk.segment_reads.get(), before);
+    disk.side_jobs.take().into_iter().for_each(|side_job| side_job.run(&*disk));
+    assert!(disk.segment_reads.get() <= before + 2, "more was read than the index and the head of a new segment");
+    world.nodes[3].side_jobs_wait_until = world.now;
     world.run_until("the heir serves", |world| world.replica(3).serving_term().is_some());
 }
 
