@@ -1,6 +1,6 @@
 # veil-1: a seat shows a field that is for its target alone
 
-2027-01-10 · mirrors · open
+2027-01-10 · mirrors · current
 
 **Who found it.** A model that wrote none of the code, by reading, and then on real nodes.
 
@@ -11,6 +11,6 @@ Her mirror then also has that player's `hand`, which is `#[visible(to = target)]
 
 **Cause.** `render_field` in `crates/views/src/render.rs` shows such a field to `Group::named` of the context's name, as if an author's function had given that group. A seat may hand that group to anybody.
 
-**A fix for its kind.** Show it to `Group::in_person` of that name, which no seat gives, and let `narrowed` add no placed group to it. This has not been tried.
+**The fix.** Such a field is shown to `Group::in_person` of that name, which no seat gives, and to no group that seats decide. It costs nothing. No other rule of Loom's own names a group that an author can make.
 
-**Check.** `field_for_its_target_is_hidden_from_a_follower` in `testing/repro/checks/views/groups_of_seats.py`. It failed in 3 of 3 runs, and its control passed in 2 of 2. The bug is open.
+**Check.** `field_for_its_target_is_hidden_from_a_follower` in `testing/repro/checks/views/groups_of_seats.py`. It failed in 3 of 3 runs before the fix.

@@ -221,18 +221,13 @@ impl<'a> Renderer<'a> {
         context: &Audience,
         keys: &[CompactString],
     ) {
-        let target = || path.last().map(|(_, name)| Group::named(name)).into_iter().collect();
+        // A seat may put anybody in the target's group of one, so that group would not do.
+        let target = || path.last().and_then(|(_, name)| Group::named(name).in_person()).into_iter().collect();
         // The mirrored context's own viewers are checked as a mirror opens, and its rule may admit others.
         let place = &keys[..keys.len() - 1];
         let is_kept = !place.is_empty() && field.audience != schema::Audience::All && self.views.has_viewers(path);
         let audience = context.narrowed(is_kept.then(|| vec![Group::seated_at(place)]), Gate::Field, keys);
-        let audience = self.narrowed(
-            &audience,
-            (field.audience == schema::Audience::Target).then(target),
-            Gate::Field,
-            path,
-            keys,
-        );
+        let audience = audience.narrowed((field.audience == schema::Audience::Target).then(target), Gate::Field, keys);
         let id = FieldId::of(field.name);
         if let ViewShape::Value(_) = field.shape {
             return match self.show(path, field, cells, &[], cells.get(&id.prefix())) {

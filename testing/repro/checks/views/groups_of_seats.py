@@ -2,12 +2,10 @@
 
 import json
 
-import marks
 from lab import Cluster, Socket, check, require
 
 
 @check
-@marks.open_bug("veil-1")
 def field_for_its_target_is_hidden_from_a_follower(control):
     """With `#[visible(to = target)]`, "only the subject that has the context's name" sees a field. Eve's seat puts her
     in `Group::named("ada")`. Her mirror must not have Ada's hand, which has that mark. In the control she follows Bob,
