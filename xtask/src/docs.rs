@@ -11,7 +11,6 @@ use regex_lite::Regex;
 
 const KNOWN_ISSUES: &str = "docs/known-issues.md";
 const KNOWN_ISSUES_IN_README: &str = "\n## Known issues\n";
-const GRAVE_ISSUES: [&str; 2] = ["\n## Lost data\n", "\n## Wrong answers\n"];
 
 /// What belongs in the journal and not in the manual, with a pattern that finds it.
 const HISTORY: &[(&str, &str)] = &[
@@ -22,7 +21,7 @@ const HISTORY: &[(&str, &str)] = &[
     ),
     (
         "a bug's id",
-        r"\b(access|ack|audit|backup|calls|cell|clients|cluster|convoy|core|dashboard|deploy|disk|engine|features|field|flood|gateway|guard|known|ledger|libs|live|member|names|nodes|ops|outside|promises|quorum|raft|record|relocated|restore|shrink|sibling|slow|store|stress|surge|time|txn|types|user|wire)-\d+\b",
+        r"\b(access|ack|audit|author|backup|calls|cell|client|clients|cluster|convoy|core|dashboard|deploy|disk|engine|features|field|flood|gateway|guard|heir|known|lead|ledger|libs|limit|live|mark|member|names|nodes|ops|outside|plug|promises|quiet|quorum|raft|record|relocated|restore|shrink|sibling|size|slow|steward|store|stress|studio|surge|time|txn|types|upgrade|user|veil|wire)-\d+\b",
     ),
     ("a journal entry", r"journal/(decisions|bugs|runs)/"),
 ];
@@ -121,15 +120,14 @@ fn bugs_in(text: &str) -> BTreeSet<&str> {
     text.lines().filter_map(|line| Some(line.strip_prefix("- **")?.split_once("**")?.0)).collect()
 }
 
-/// The README counts the open bugs, and names some by their bold sentences: at least all that lose data or answer wrongly.
+/// The README counts the open bugs, and names each by its bold sentence.
 fn differences_in_known_issues(readme: &str, known_issues: &str) -> Vec<String> {
     let summary = section(readme, KNOWN_ISSUES_IN_README);
     let named = BTreeSet::from_iter(summary.lines().filter_map(|line| line.strip_prefix("- ")));
     let open = bugs_in(known_issues.split("\n## Limits\n").next().unwrap_or_default());
-    let grave = GRAVE_ISSUES.iter().flat_map(|heading| bugs_in(section(known_issues, heading)));
 
     let mut faults = Vec::from_iter(named.difference(&open).map(|bug| format!("{KNOWN_ISSUES} lacks \"{bug}\"")));
-    faults.extend(grave.filter(|bug| !named.contains(bug)).map(|bug| format!("README.md lacks \"{bug}\"")));
+    faults.extend(open.difference(&named).map(|bug| format!("README.md lacks \"{bug}\"")));
     let count = format!("[{} open bugs]", open.len());
     if !summary.contains(&count) {
         faults.push(format!("README.md should say \"{count}\""));
@@ -167,13 +165,20 @@ mod tests {
     }
 
     #[test]
-    fn the_readme_counts_the_open_bugs_and_names_the_grave_ones() {
+    fn the_readme_names_every_open_bug_and_no_other() {
         let known =
             "\n## Wrong answers\n- **Grave.** How.\n## Waits\n- **Slow.**\n- **Rare.**\n## Limits\n- **A limit.**";
-        let faults = |summary| differences_in_known_issues(&format!("- Other.\n## Known issues\n{summary}"), known);
-        assert!(faults("[3 open bugs]\n- Grave.\n- Slow.\n## Licence\n- Other.").is_empty());
-        assert!(matches!(&faults("[3 open bugs]\n- Slow.")[..], [fault] if fault.contains("Grave.")));
-        assert!(matches!(&faults("[3 open bugs]\n- Grave.\n- Fixed.")[..], [fault] if fault.contains("Fixed.")));
-        assert!(matches!(&faults("[13 open bugs]\n- Grave.")[..], [fault] if fault.contains("[3 open bugs]")));
+        let faults =
+            |summary: &str| differences_in_known_issues(&format!("- Other.\n## Known issues\n{summary}"), known);
+        let all = "[3 open bugs]\n- Grave.\n- Slow.\n- Rare.";
+        assert!(faults(&format!("{all}\n## Licence\n- Other.")).is_empty());
+        for (wrong, named) in [
+            (all.replace("- Rare.", ""), "Rare."),
+            (format!("{all}\n- Fixed."), "Fixed."),
+            (format!("{all}\n- A limit."), "A limit."),
+            (all.replace("[3", "[13"), "[3 open bugs]"),
+        ] {
+            assert!(matches!(&faults(&wrong)[..], [fault] if fault.contains(named)), "{wrong}");
+        }
     }
 }
