@@ -71,9 +71,12 @@ impl Replica {
     /// How much of the inherited tail counts towards a full one. An ordinary checkpoint covers a period anyway.
     pub(super) fn inherited_excess(&self) -> usize {
         let Host { budget, settings, .. } = &self.host;
-        let Inherited { bytes, needs_instalments } = self.running().map(|it| it.inherited).unwrap_or_default();
-        let longest_period = settings.checkpoint_log_bytes.min(budget.max_logged_period(settings));
-        if needs_instalments { bytes } else { bytes.saturating_sub(longest_period) }
+        let longest_period = || settings.checkpoint_log_bytes.min(budget.max_logged_period(settings));
+        match self.running().map(|running| running.inherited) {
+            None => 0,
+            Some(Inherited { bytes, needs_instalments }) if needs_instalments || bytes == 0 => bytes,
+            Some(Inherited { bytes, .. }) => bytes.saturating_sub(longest_period()),
+        }
     }
 
     /// What the next checkpoint owes, and what one in instalments has yet to write beyond as much as the next may.
