@@ -52,9 +52,14 @@ impl Usage {
         usage
     }
 
-    /// The whole node's, unless the file system can't tell what it has free.
+    /// The whole node's, unless it has no budget and the file system can't tell what it has free.
     pub(crate) fn space(&self) -> Option<Space> {
-        let free_bytes = self.free_in_file_system()?.saturating_add(self.reserve.bytes());
+        self.space_with(self.free_in_file_system())
+    }
+
+    fn space_with(&self, free_in_file_system: Option<u64>) -> Option<Space> {
+        let budget = Some(self.max_bytes).filter(|&bytes| bytes < u64::MAX);
+        let free_bytes = free_in_file_system.or(budget)?.saturating_add(self.reserve.bytes());
         let log_bytes = self.log_bytes.load(Relaxed);
         let used = log_bytes + self.store_bytes.lock().unwrap_or_else(PoisonError::into_inner).values().sum::<u64>();
         let max_bytes = self.max_bytes.saturating_sub(self.set_aside_bytes.load(Relaxed));
@@ -118,6 +123,15 @@ fn a_budget_that_has_shrunk_is_not_full_of_the_files_that_an_empty_log_keeps() {
     let space = |budget| Usage::new(directory.path(), budget, 8000).space().unwrap();
     assert_eq!(space(160_000), Space { bytes: 160_000, free_bytes: 150_000, log_bytes: 10_000 });
     assert_eq!(space(16_000), Space { bytes: 16_000, free_bytes: 6000, log_bytes: 5000 });
+}
+
+#[test]
+fn a_budget_holds_on_a_file_system_that_reports_no_size() {
+    let directory = tempfile::tempdir().unwrap();
+    let usage = Usage::new(directory.path(), 16_000, 0);
+    usage.add_to_log(1000);
+    assert_eq!(usage.space_with(None), Some(Space { bytes: 16_000, free_bytes: 15_000, log_bytes: 1000 }));
+    assert_eq!(Usage::new(directory.path(), u64::MAX, 0).space_with(None), None);
 }
 
 #[test]

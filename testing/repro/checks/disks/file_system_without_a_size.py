@@ -35,7 +35,6 @@ class Mounted(Cluster):
 
 @check
 @marks.needs_root
-@marks.open_bug("field-10")
 def disk_budget_is_ignored_without_a_size(control):
     """The budget is "at most `--disk-mib`". A node with 64 is sent values of 500 KB until it refuses one, or has 100
     MB. Its files must stay within the budget. In the control the file system reports 2 GiB."""
