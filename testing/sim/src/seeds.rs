@@ -237,6 +237,8 @@ fn run_with_short_terms(seed: u64, backups: bool) -> Result<Summary, Violation> 
     let mut random = Random(loom_units::stable_hash(&seed.to_le_bytes()));
     let mut plan = Plan::draw(&mut random);
     if seed.is_multiple_of(2) {
+        // With the usual stretches, a backup of so much would outlast the time for which its cut may be kept.
+        plan.shape.tuning.backup_stretch_bytes = 32 << 10;
         plan.strain_disks(&mut random);
         plan.shorten_terms(&mut random, &[4 << 10, 12 << 10, 30 << 10]);
         return follow::<Orchard<true, true>>(&plan, random, backups);
