@@ -27,8 +27,8 @@ pub trait Transport {
     fn note_answered(&mut self, _connection: ConnectionId, _answered: Answered) {}
     /// Tells that a connection is being given this many outputs from before it subscribed, for a driver that limits clients' rates.
     fn note_replay(&mut self, _connection: ConnectionId, _outputs: u64) {}
-    /// Tells the same driver that a mirror's first update at this lane, of this size, has been built for a connection.
-    fn note_first_update(&mut self, _connection: ConnectionId, _bytes: usize) {}
+    /// Tells the same driver that a connection has caused as much work as these bytes would, such as a mirror's first update.
+    fn charge(&mut self, _connection: ConnectionId, _bytes: usize) {}
     /// Sends a client the messages of a delivery. A driver that encodes them can share that work among clients.
     fn deliver(&mut self, connection: ConnectionId, delivery: &Delivery) {
         delivery.to_messages().iter().for_each(|message| self.send_client(connection, message));

@@ -16,7 +16,7 @@ pub(crate) fn resembles_none(key: &str) -> bool {
 }
 
 /// What JavaScript, C# and Python each parse as this number, which is not finite.
-pub(crate) fn name_of_float(number: f64) -> &'static str {
+pub fn name_of_float(number: f64) -> &'static str {
     match number {
         f64::INFINITY => "Infinity",
         f64::NEG_INFINITY => "-Infinity",

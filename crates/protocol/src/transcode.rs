@@ -19,6 +19,36 @@ use crate::words::plain_word;
 const MAX_QUOTED_KEY_BYTES: usize = 1024;
 const MAX_KEY_GROWTH: usize = 2 << KEY_DEPTH;
 
+/// So many bytes of the keys within a value's keys are quoted for a [`KeyWriter`], and so many more for each byte of that value.
+const FREE_QUOTED_BYTES: usize = 16 << 10;
+const QUOTED_BYTES_PER_BYTE: usize = 2;
+
+/// Gives the strings that JSON has for the keys of one value, in a time that a small multiple of the value's size bounds.
+#[derive(Default)]
+pub struct KeyWriter {
+    text: Vec<u8>,
+    /// How many more bytes may be quoted.
+    allowance: usize,
+}
+
+impl KeyWriter {
+    /// For the keys of a value that has so many bytes of MessagePack.
+    #[inline]
+    pub fn new(bytes: usize) -> Self {
+        Self { text: Vec::new(), allowance: FREE_QUOTED_BYTES + QUOTED_BYTES_PER_BYTE * bytes }
+    }
+
+    /// The string for a key that is none. None if JSON can't express it, or if keys within keys have used up the allowance.
+    pub fn write(&mut self, key: &[u8]) -> Option<&str> {
+        self.text.clear();
+        write_within(key, &mut self.text, &mut self.allowance)?;
+        if self.text[0] == b'"' {
+            self.text = serde_json::from_slice::<String>(&self.text).ok()?.into_bytes();
+        }
+        as_text(&self.text).filter(|text| text.len() <= longest_key(key.len()))
+    }
+}
+
 /// An array or a map that has been opened.
 struct Container {
     is_map: bool,
@@ -32,10 +62,16 @@ struct Container {
 
 /// Appends `all`, which must be exactly one value. After `None`, `out` ends in garbage.
 pub(crate) fn write_as_json(all: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    write_within(all, out, &mut { usize::MAX })
+}
+
+/// The same. The keys that it quotes are taken off the `allowance`, by their bytes.
+#[inline(always)]
+fn write_within(all: &[u8], out: &mut Vec<u8>, allowance: &mut usize) -> Option<()> {
     let mut input = Tokens::new(all);
     let mut open = SmallVec::new();
     loop {
-        write_token(&mut input, &mut open, out)?;
+        write_token(&mut input, &mut open, out, allowance)?;
         if open.is_empty() {
             return (input.bytes_left() == 0).then_some(());
         }
@@ -77,7 +113,12 @@ fn write_simple_items(all: &[u8], input: &mut Tokens<'_>, container: &mut Contai
 }
 
 #[inline(always)]
-fn write_token(input: &mut Tokens<'_>, open: &mut SmallVec<[Container; 8]>, out: &mut Vec<u8>) -> Option<()> {
+fn write_token(
+    input: &mut Tokens<'_>,
+    open: &mut SmallVec<[Container; 8]>,
+    out: &mut Vec<u8>,
+    allowance: &mut usize,
+) -> Option<()> {
     if let Some(container) = write_head(input, out)? {
         open.push(container);
         return Some(());
@@ -91,7 +132,7 @@ fn write_token(input: &mut Tokens<'_>, open: &mut SmallVec<[Container; 8]>, out:
             continue;
         }
         if container.is_map && container.items_left % 2 == 1 {
-            quote_key(container.item_start, container.input_left - input.bytes_left(), out)?;
+            quote_key(container.item_start, container.input_left - input.bytes_left(), out, allowance)?;
             out.push(b':');
         } else {
             out.push(b',');
@@ -123,7 +164,8 @@ impl io::Read for JsonStream<'_> {
             if let Some(container) = self.open.last_mut() {
                 container.item_start = 0;
             }
-            write_token(&mut self.input, &mut self.open, self.text.get_mut()).ok_or(io::ErrorKind::InvalidData)?;
+            write_token(&mut self.input, &mut self.open, self.text.get_mut(), &mut 0)
+                .ok_or(io::ErrorKind::InvalidData)?;
         }
         self.text.read(out)
     }
@@ -188,12 +230,16 @@ fn open_container(is_map: bool, length: u32, input: &Tokens<'_>, out: &mut Vec<u
     Some(Container { is_map, items_left, item_start: out.len(), input_left: input.bytes_left() })
 }
 
-fn quote_key(start: usize, input_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
+fn longest_key(input_bytes: usize) -> usize {
+    MAX_QUOTED_KEY_BYTES.max(input_bytes.saturating_mul(MAX_KEY_GROWTH))
+}
+
+fn quote_key(start: usize, input_bytes: usize, out: &mut Vec<u8>, allowance: &mut usize) -> Option<()> {
     if out[start] != b'"' {
+        *allowance = allowance.checked_sub(out.len() - start)?;
         let key = SmallVec::<[u8; 32]>::from_slice(&out[start..]);
         out.truncate(start);
-        let most = MAX_QUOTED_KEY_BYTES.max(input_bytes.saturating_mul(MAX_KEY_GROWTH));
-        write_string(str::from_utf8(&key).ok().filter(|key| key.len() <= most)?, out);
+        write_string(str::from_utf8(&key).ok().filter(|key| key.len() <= longest_key(input_bytes))?, out);
     }
     Some(())
 }

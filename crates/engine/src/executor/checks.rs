@@ -11,7 +11,7 @@ use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, Predecessor, PrepareResult, Response, Setback};
 use crate::parts::Parts;
 use crate::records::{Redirect, StoredTask};
-use crate::retry_records::{self, CallId, Known, Repeat, Vacancy};
+use crate::retry_records::{self, CallDigest, CallId, Known, Repeat, Seeker, Vacancy};
 use crate::state::layout::is_closed;
 use crate::state::{Blocker, Slot, State, Stops};
 use crate::txn::SnapshotStatus;
@@ -141,10 +141,12 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     };
     let repeat = call.digest.map(|digest| Repeat { digest, at: call.at });
     let ignores_form: &dyn Fn() -> bool = &|| core.builds.ignores_form(&job.to, &job.method);
-    let seeker = repeat.map(|repeat| (repeat, ignores_form));
+    let former_value: &dyn Fn() -> u64 = &|| CallDigest::former_value(&job.to, &job.method, &job.args);
+    let seeker = repeat.map(|call| Seeker { call, ignores_form, former_value });
     let mut known = retry_records::look_up_call(&mut core.state, slot, call, Position::default(), seeker);
     if let Ok(Known::Nothing(_)) = &known
-        && let Some(found) = retry_records::look_up_in_other_roles(&mut core.state, slot, call).transpose()
+        && let Some(found) =
+            retry_records::look_up_in_other_roles(&mut core.state, slot, call, former_value).transpose()
     {
         known = found;
     }

@@ -76,7 +76,9 @@ impl Executor {
             _ => None,
         };
         Clause::NoRecord.require(id.vacancy.is_some())?;
-        Clause::NoOtherRole.require(matches!(retry_records::look_up_in_other_roles(state, home, id), Ok(None)))?;
+        let former_value = &|| crate::CallDigest::former_value(&call.to, &call.event, &call.args);
+        let in_other_roles = retry_records::look_up_in_other_roles(state, home, id, former_value);
+        Clause::NoOtherRole.require(matches!(in_other_roles, Ok(None)))?;
         if let Some((after, vacancy)) = request.after.as_ref().zip(id.vacancy.as_ref()) {
             Clause::InOrder.require(checks::has_followed(state, &self.jobs, (id, vacancy), after, home))?;
         }

@@ -2,24 +2,27 @@
 //!
 //! A [`CallDigest`] covers a call's target, its event and the *value* of its arguments, as a JSON client would see that. So the
 //! encoding, the spacing, the order of keys and the way of writing a number or a string make no difference. Digests are stored,
-//! so this must never change. Nobody gains by forging one, since an id belongs to its subject.
+//! so a record of any release must still match its call. Nobody gains by forging one, since an id belongs to its subject.
+//!
+//! Any player can have a digest worked out, so that takes a few passes over the arguments at most, whatever they are.
 
 mod wide;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 
 use loom_protocol::message_pack::{Token, Tokens, as_text};
-use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload, VALUE_DEPTH};
+use loom_protocol::{Call, CallError, Encoding, ErrorCode, KeyWriter, Path, Payload, VALUE_DEPTH, name_of_float};
 use loom_units::{Random, stable_hash};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
 /// What a call asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallDigest {
-    /// Takes a member that is `null` for one that is left out, and sixteen bytes for the integer that they make.
+    /// Takes a member that is `null` for one that is left out, sixteen bytes for the integer that they make, and a large float for
+    /// the integer of its shortest digits.
     pub(super) value: u64,
-    /// Tells those apart. Zero if the call has neither.
+    /// Tells those apart. Zero if the call has none of them.
     pub(super) form: u64,
     /// What records of data formats 6 to 9 hold. Its last byte alone tells a `null` from a member that is left out.
     short: [u8; 4],
@@ -39,6 +42,12 @@ impl CallDigest {
     #[inline]
     pub fn of(call: &Call) -> Self {
         ArgumentsDigest::of(&call.args).at(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()))
+    }
+
+    /// The `value` that records of data format 10 have for such a call. It differs only if the call has a large float.
+    pub(crate) fn former_value(to: &Path, event: &str, args: &Payload) -> u64 {
+        let target = mix(stable_hash(to.as_str().as_bytes()), stable_hash(event.as_bytes()));
+        mix(target, hash_widely(args, Reading::Wide))
     }
 }
 
@@ -61,10 +70,10 @@ pub(crate) struct KnownKeys([(u64, u64); 8]);
 
 impl ArgumentsDigest {
     pub(crate) fn of(args: &Payload) -> Self {
-        let (written, notes) = hash_arguments(args, false);
+        let (written, notes) = hash_arguments(args, Reading::Written);
         Self {
             written,
-            meant: if notes.may_be_wide.get() { hash_widely(args) } else { written },
+            meant: if notes.may_be_wide.get() { hash_widely(args, Reading::Meant) } else { written },
             nulls: notes.nulls.get(),
         }
     }
@@ -153,6 +162,11 @@ impl Repeat {
         self.digest.value == value && (self.digest.form == form || self.at == at || ignores_form())
     }
 
+    /// Whether it is the retry of a call whose record has its [former value](CallDigest::former_value).
+    pub(super) fn repeats_former(self, value: u64, at: u64, former_value: impl FnOnce() -> u64) -> bool {
+        self.at == at && self.digest.form != 0 && former_value() == value
+    }
+
     pub(super) fn repeats_short(self, short: [u8; 4], at: u64) -> bool {
         self.digest.short == short || self.at == at && self.digest.short[..3] == short[..3]
     }
@@ -174,39 +188,54 @@ pub fn refuse_reused_id() -> CallError {
     )
 }
 
+/// The answer to a call while another with its id is open at another home. It is a call of its own, but must wait for that one.
+#[cold]
+pub fn put_off_reused_id() -> CallError {
+    CallError::new(
+        ErrorCode::Unavailable,
+        "another call with this `client` and `seq` is under way: send this one again",
+    )
+}
+
+/// Which forms of a number get one hash.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Reading {
+    /// A float is the integer that it equals, if that has 64 bits.
+    #[default]
+    Written,
+    /// Sixteen bytes are also the integer that they make.
+    Wide,
+    /// And a large float is the integer of its shortest digits, as JavaScript writes it.
+    Meant,
+}
+
 /// The hash of all but the members that are `null`.
-fn hash_arguments(args: &Payload, is_wide: bool) -> (u64, Notes) {
-    let notes = Notes { is_wide, ..Notes::default() };
+fn hash_arguments(args: &Payload, reading: Reading) -> (u64, Notes) {
+    let notes = Notes::new(args, reading);
     let hash = match args.encoding {
-        Encoding::Binary if !is_wide => Value(&notes).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH),
-        _ => args.to_value_with(Value(&notes)).ok(),
+        Encoding::Binary => Value(&notes).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH),
+        Encoding::Json => args.to_value_with(Value(&notes)).ok(),
     };
     let hash = match (hash, args.encoding) {
-        (Some(hash), Encoding::Json) if notes.may_be_rounded.get() && !is_wide => {
-            notes.may_be_wide.set(true);
+        (Some(hash), Encoding::Json) if notes.may_be_rounded.get() && reading == Reading::Written => {
             let words = args.bytes.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
-            words.filter(|word| wide::long_integer(word).is_some()).map(stable_hash).fold(hash, u64::wrapping_add)
+            words.filter_map(|word| wide::long_integer(word).map(|_| stable_hash(word))).fold(hash, u64::wrapping_add)
         }
         (Some(hash), _) => hash,
-        // JSON has a form for keys that are neither strings nor integers.
-        (None, Encoding::Binary) => {
-            let mut json = Payload { encoding: Encoding::Json, bytes: Vec::new() };
-            return match args.write_as(Encoding::Json, &mut json.bytes) {
-                Ok(()) => hash_arguments(&json, is_wide),
-                Err(_) => (stable_hash(&args.bytes), Notes::default()),
-            };
-        }
         (None, Encoding::Json) => stable_hash(&args.bytes),
+        (None, Encoding::Binary) => return (stable_hash(&args.bytes), Notes::default()),
     };
     (hash, notes)
 }
 
 /// The same hash, but that an integer of 128 bits has only one in all its forms.
 #[inline(never)]
-fn hash_widely(args: &Payload) -> u64 {
+fn hash_widely(args: &Payload, reading: Reading) -> u64 {
     match args.encoding {
-        Encoding::Binary => hash_arguments(args, true).0,
-        encoding @ Encoding::Json => hash_arguments(&Payload { encoding, bytes: wide::as_bytes(&args.bytes) }, true).0,
+        Encoding::Binary => hash_arguments(args, reading).0,
+        encoding @ Encoding::Json => {
+            hash_arguments(&Payload { encoding, bytes: wide::as_bytes(&args.bytes) }, reading).0
+        }
     }
 }
 
@@ -241,16 +270,23 @@ struct Value<'a>(&'a Notes);
 /// What a value's hash leaves out.
 #[derive(Default)]
 struct Notes {
-    /// Whether sixteen bytes are to be hashed as the integer that they make.
-    is_wide: bool,
-    /// Set by all that may then get another hash.
+    reading: Reading,
+    keys: RefCell<KeyWriter>,
+    /// Set by all that another reading may give another hash.
     may_be_wide: Cell<bool>,
     /// The last natural number that the visitor has seen.
     last_natural: Cell<u64>,
     /// Set by a number that may have been an integer of over 64 bits.
     may_be_rounded: Cell<bool>,
-    /// The hash of the members that are `null`.
+    /// The hash of the members that are `null` within the last value, and of where they are. The list or map around it takes this.
     nulls: Cell<u64>,
+}
+
+impl Notes {
+    #[inline]
+    fn new(args: &Payload, reading: Reading) -> Self {
+        Self { reading, keys: KeyWriter::new(args.bytes.len()).into(), ..Self::default() }
+    }
 }
 
 /// The sums of the hashes of a map's entries.
@@ -261,21 +297,50 @@ struct Entries {
 }
 
 impl Entries {
+    /// `value` is the last that has been hashed.
     #[inline(always)]
-    fn add(&mut self, key: u64, value: u64) {
+    fn add(&mut self, notes: &Notes, key: u64, value: u64) {
         if value == Kind::Null.with(0) {
             self.nulls = self.nulls.wrapping_add(mix(key, value));
         } else {
             self.sum = self.sum.wrapping_add(mix(key, value));
+        }
+        if notes.nulls.get() != 0 {
+            self.nulls = self.nulls.wrapping_add(mix(key, notes.nulls.take()));
         }
     }
 
     #[inline(always)]
     fn finish(self, notes: &Notes) -> u64 {
         if self.nulls != 0 {
-            notes.nulls.update(|earlier| earlier.wrapping_add(mix(self.sum, self.nulls)));
+            notes.nulls.set(mix(self.sum, self.nulls));
         }
         Kind::Map.with(self.sum)
+    }
+}
+
+/// The hashes of a list's items so far.
+#[derive(Default)]
+struct Items {
+    hash: u64,
+    nulls: u64,
+}
+
+impl Items {
+    /// `item` is the last value that has been hashed.
+    #[inline(always)]
+    fn add(&mut self, notes: &Notes, item: u64) {
+        self.hash = mix(self.hash, item);
+        if notes.nulls.get() != 0 {
+            // The hash of the items up to this one stands for its place.
+            self.nulls = self.nulls.wrapping_add(mix(self.hash, notes.nulls.take()));
+        }
+    }
+
+    #[inline(always)]
+    fn finish(self, notes: &Notes) -> u64 {
+        notes.nulls.set(self.nulls);
+        Kind::List.with(self.hash)
     }
 }
 
@@ -300,11 +365,18 @@ impl Value<'_> {
         hash_utf8(text).or_else(|| self.visit_bytes::<Unread>(text).ok())
     }
 
-    /// `hash` is that of these bytes as a list.
-    fn hash_wide(self, bits: u128, hash: u64) -> u64 {
+    /// The `bits` of a list's earlier items and the `item` that has just been hashed, if all are bytes.
+    fn add_byte(self, bits: Option<u128>, item: u64) -> Option<u128> {
+        let byte = self.0.last_natural.get() as u8;
+        bits.filter(|_| item == Kind::Natural.with(byte.into())).map(|bits| bits << 8 | u128::from(byte))
+    }
+
+    /// `hash` is that of a list of sixteen items, which have these `bits` if they are bytes.
+    fn hash_wide(self, bits: Option<u128>, hash: u64) -> u64 {
+        let Some(bits) = bits else { return hash };
         self.0.may_be_wide.set(true);
         match (u64::try_from(bits), i64::try_from(bits as i128)) {
-            _ if !self.0.is_wide => hash,
+            _ if self.0.reading == Reading::Written => hash,
             (Ok(number), _) => {
                 self.0.last_natural.set(number);
                 Kind::Natural.with(number)
@@ -319,17 +391,25 @@ impl Value<'_> {
             Token::Map(length) => {
                 let (mut entries, levels) = (Entries::default(), levels.checked_sub(1)?);
                 for _ in 0..length {
-                    entries.add(Key(self.0).hash_next(tokens)?, self.hash_next(tokens, levels)?);
+                    entries.add(self.0, Key(self.0).hash_next(tokens)?, self.hash_next(tokens, levels)?);
                 }
                 Some(entries.finish(self.0))
             }
-            Token::Array(length) => {
-                let levels = levels.checked_sub(1)?;
-                if length as usize == wide::BYTES {
-                    self.0.may_be_wide.set(true);
+            Token::Array(length) if length as usize == wide::BYTES => {
+                let (mut list, mut bits, levels) = (Items::default(), Some(0), levels.checked_sub(1)?);
+                for _ in 0..length {
+                    let item = self.hash_any(tokens, levels)?;
+                    list.add(self.0, item);
+                    bits = self.add_byte(bits, item);
                 }
-                let hash = (0..length).try_fold(0, |hash, _| Some(mix(hash, self.hash_next(tokens, levels)?)))?;
-                Some(Kind::List.with(hash))
+                Some(self.hash_wide(bits, list.finish(self.0)))
+            }
+            Token::Array(length) => {
+                let (mut list, levels) = (Items::default(), levels.checked_sub(1)?);
+                for _ in 0..length {
+                    list.add(self.0, self.hash_next(tokens, levels)?);
+                }
+                Some(list.finish(self.0))
             }
             Token::Text(text) => self.hash_text(text),
             Token::Nil => self.visit_unit::<Unread>().ok(),
@@ -339,7 +419,11 @@ impl Value<'_> {
             Token::F32(number) => self.visit_f32::<Unread>(number).ok(),
             Token::F64(number) => self.visit_f64::<Unread>(number).ok(),
             Token::Bytes(bytes) => self.visit_bytes::<Unread>(bytes).ok(),
-            Token::Some | Token::Extension => None,
+            Token::Some => {
+                let within = std::iter::from_fn(|| tokens.read()).find(|token| *token != Token::Some)?;
+                (within == Token::Nil).then(|| Kind::Null.with(0))
+            }
+            Token::Extension => None,
         }
     }
 }
@@ -394,7 +478,15 @@ impl<'de> Visitor<'de> for Value<'_> {
 
     fn visit_f64<E: Error>(self, number: f64) -> Result<u64, E> {
         if !number.is_finite() {
-            return Err(E::custom("JSON has a name for this"));
+            return self.visit_str(name_of_float(number));
+        }
+        if number.abs() > wide::EXACT_FLOATS {
+            self.0.may_be_wide.set(true);
+            if self.0.reading == Reading::Meant
+                && let Some(bits) = wide::of_float(number)
+            {
+                return self.visit_bytes(&bits.to_be_bytes());
+            }
         }
         if number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(&number) {
             return self.visit_u64(number as u64);
@@ -415,34 +507,30 @@ impl<'de> Visitor<'de> for Value<'_> {
     /// JSON has a list of numbers for bytes.
     fn visit_bytes<E>(self, bytes: &[u8]) -> Result<u64, E> {
         let hash = Kind::List.with(bytes.iter().fold(0, |hash, &byte| mix(hash, Kind::Natural.with(byte.into()))));
-        Ok(bytes.try_into().map_or(hash, |bytes| self.hash_wide(u128::from_be_bytes(bytes), hash)))
+        Ok(self.hash_wide(bytes.try_into().ok().map(u128::from_be_bytes), hash))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<u64, A::Error> {
-        let (mut hash, mut length, mut bits) = (0, 0, Some(0_u128));
+        let (mut list, mut length, mut bits) = (Items::default(), 0, Some(0_u128));
         while let Some(item) = items.next_element_seed(self)? {
-            let byte = self.0.last_natural.get() as u8;
-            bits = bits.filter(|_| item == Kind::Natural.with(byte.into())).map(|bits| bits << 8 | u128::from(byte));
-            (hash, length) = (mix(hash, item), length + 1);
+            list.add(self.0, item);
+            (bits, length) = (self.add_byte(bits, item), length + 1);
         }
-        let hash = Kind::List.with(hash);
-        if length != wide::BYTES {
-            return Ok(hash);
-        }
-        self.0.may_be_wide.set(true);
-        Ok(bits.map_or(hash, |bits| self.hash_wide(bits, hash)))
+        let hash = list.finish(self.0);
+        Ok(if length == wide::BYTES { self.hash_wide(bits, hash) } else { hash })
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<u64, A::Error> {
         let mut sums = Entries::default();
         while let Some((key, value)) = entries.next_entry_seed(Key(self.0), self)? {
-            sums.add(key, value);
+            sums.add(self.0, key, value);
         }
         Ok(sums.finish(self.0))
     }
 }
 
 /// Hashes a key as the string that JSON has for it.
+#[derive(Clone, Copy)]
 struct Key<'a>(&'a Notes);
 
 impl Key<'_> {
@@ -456,11 +544,16 @@ impl Key<'_> {
 
     #[inline(never)]
     fn hash_any(self, tokens: &mut Tokens<'_>) -> Option<u64> {
+        let mut key = *tokens;
         match tokens.read()? {
             Token::Text(text) => self.visit_str::<Unread>(as_text(text)?).ok(),
             Token::Unsigned(number) => self.visit_u64::<Unread>(number).ok(),
             Token::Signed(number) => self.visit_i64::<Unread>(number).ok(),
-            _ => None,
+            _ => {
+                let packed = key.take_value()?;
+                *tokens = key;
+                self.visit_str::<Unread>(self.0.keys.borrow_mut().write(packed)?).ok()
+            }
         }
     }
 }
@@ -485,7 +578,7 @@ impl Visitor<'_> for Key<'_> {
     fn visit_str<E>(self, text: &str) -> Result<u64, E> {
         if let Some(number) = wide::of_key(text) {
             self.0.may_be_wide.set(true);
-            if self.0.is_wide {
+            if self.0.reading != Reading::Written {
                 return Ok(stable_hash(number.to_string().as_bytes()));
             }
         }
@@ -502,130 +595,4 @@ impl Visitor<'_> for Key<'_> {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
-
-    use serde::Serialize;
-    use serde_bytes::ByteBuf;
-
-    use super::*;
-
-    fn call(to: &str, event: &str, args: Payload) -> Call {
-        Call { client: "c".into(), seq: 1, at: 2, ack: 0, to: to.parse().unwrap(), event: event.into(), args }
-    }
-
-    fn of_json(text: &str) -> CallDigest {
-        CallDigest::of(&call("/", "pay", Payload { encoding: Encoding::Json, bytes: text.into() }))
-    }
-
-    fn of_binary(value: &impl Serialize) -> CallDigest {
-        CallDigest::of(&call("/", "pay", Payload::from_value(Encoding::Binary, value).unwrap()))
-    }
-
-    #[test]
-    fn the_way_of_writing_a_call_makes_no_difference() {
-        let same = [
-            (r#"{"a":1,"b":{"c":[],"d":"é/"}}"#, " {\"b\": {\"d\": \"\\u00e9\\/\", \"c\": [ ]},\n \"\\u0061\": 1} "),
-            ("[100, -3, 0.5, 0, 1e30]", "[1e2, -3.0, 5e-1, -0.0, 1E+30]"),
-            (r#"{"a":123456789012345678901234,"b":1}"#, r#"{"b": 1, "a": 123456789012345678901234}"#),
-        ];
-        for (one, other) in same {
-            assert_eq!(of_json(one), of_json(other), "{one}");
-        }
-        let scalars = ((), true, u64::MAX, i64::MIN, 7i8, 0.1f32, 0.1f64, 3f32, 1e30, "é");
-        assert_eq!(of_binary(&scalars), of_json(&serde_json::to_string(&scalars).unwrap()));
-        assert_eq!(of_binary(&ByteBuf::from([0, 255])), of_json("[0,255]"));
-        assert_eq!(of_binary(&BTreeMap::from([(-1, 0), (20, 1)])), of_json(r#"{"20":1,"-1":0}"#));
-        assert_eq!(of_binary(&BTreeMap::from([((1, true), 0)])), of_json(r#"{"[1,true]":0}"#));
-        assert_eq!(of_binary(&(f32::NAN, f64::NEG_INFINITY)), of_json(r#"["NaN","-Infinity"]"#));
-    }
-
-    #[test]
-    fn any_difference_in_content_does() {
-        let texts = r#"null false true 0 1 -1 "" "0" "1" [] {} [0] [[]] [0,0] [0,1] [1,0] [[0],1] [0,[1]] {"a":null} {"a":1,"b":2}
-            {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":"a"} {"b":"b"} {"a":{"b":1}} {"b":{"a":1}} ["a",1] 1000000.01 1000000.02
-            9007199254740992 9007199254740993 18446744073709551615 18446744073709551616 18446744073709551617 {bad {worse"#;
-        let mut digests: Vec<_> = texts.split_whitespace().map(of_json).collect();
-        digests.extend((2..10_000).map(|gold| of_json(&format!(r#"{{"gold":{gold}}}"#))));
-        for (to, event) in [("/", "paz"), ("/a:b", "pay"), ("/a:bp", "ay")] {
-            digests.push(CallDigest::of(&call(to, event, Payload::empty_object(Encoding::Json))));
-        }
-        assert_eq!(digests.iter().map(|it| (it.value, it.form)).collect::<BTreeSet<_>>().len(), digests.len());
-    }
-
-    impl CallDigest {
-        fn matches(self, other: Self, has_same_date: bool) -> bool {
-            let (one, other) = (Repeat { digest: self, at: 1 }, Repeat { digest: other, at: has_same_date.into() });
-            let is_same = one.repeats(other, || false);
-            assert!(!has_same_date || is_same == Repeat { at: 2, ..one }.repeats(other, || true));
-            is_same
-        }
-    }
-
-    #[test]
-    fn an_integer_of_128_bits_is_the_same_in_each_of_its_forms() {
-        let unsigned = [0, 7, u64::MAX.into(), 1 << 64, (1 << 100) + 1, u128::MAX].map(|it| (it.to_string(), it));
-        let signed = [-1, i64::MIN.into(), -(1 << 63) - 1, i128::MIN].map(|it| (it.to_string(), it as u128));
-        for (text, bits) in unsigned.into_iter().chain(signed) {
-            let number = of_json(&format!(r#"[{text},{{"{text}":"\"{text}"}},1e30]"#));
-            let bytes = |bits: u128| ByteBuf::from(bits.to_be_bytes());
-            let wide = |it, key| of_binary(&(bytes(it), BTreeMap::from([(bytes(key), format!("\"{text}"))]), 1e30));
-            assert!(wide(bits, bits).matches(number, true), "{text}");
-            assert!(!wide(bits ^ 1, bits).matches(number, true) && !wide(bits, bits ^ 1).matches(number, true));
-            assert!(of_binary(&bits.to_be_bytes()).matches(of_json(&text), true), "{text}");
-        }
-    }
-
-    #[test]
-    fn calls_that_share_the_short_digest_are_told_apart() {
-        let mut seen = BTreeMap::new();
-        let mut calls = (0_u64..).map(|gold| of_binary(&gold));
-        let (one, other) = calls.find_map(|it| Some((it, seen.insert(it.short, it)?))).unwrap();
-        assert!(!one.matches(other, true) && !one.matches(other, false));
-    }
-
-    #[test]
-    fn a_null_member_is_one_that_is_left_out_under_the_same_date_or_if_the_types_say_so() {
-        let without = of_json(r#"{"a":1,"b":{}}"#);
-        for text in [r#"{"a":1,"b":{},"c":null}"#, r#"{"a":1,"b":{"c":null}}"#] {
-            assert!(of_json(text).matches(without, true) && without.matches(of_json(text), true), "{text}");
-            assert!(!of_json(text).matches(without, false), "{text}");
-        }
-        for text in [r#"{"a":null,"b":{}}"#, r#"{"a":1,"b":null}"#, r#"{"a":1,"b":{},"c":[null]}"#] {
-            assert!(!of_json(text).matches(without, true), "{text}");
-        }
-        assert_eq!(of_binary(&BTreeMap::from([("a", None), ("b", Some(1))])), of_json(r#"{"b":1,"a":null}"#));
-    }
-
-    /// Stored digests were made by way of Serde's reader.
-    #[test]
-    fn any_bytes_get_the_hash_that_serdes_reader_gives_them() {
-        let (mut random, mut well_formed) = (Random(1), 0);
-        let mut inputs = Vec::from_iter([600, 601].map(|levels| [vec![0x91; levels], vec![0]].concat()));
-        for _ in 0..200_000 {
-            let bytes = (0..random.below(24)).map(|_| {
-                let (first, count) =
-                    [(0, 4), (0x80, 4), (0x90, 4), (0xa0, 4), (0xc0, 32), (0, 256)][random.below(6) as usize];
-                (first + random.below(count)) as u8
-            });
-            inputs.push(bytes.collect());
-        }
-        for bytes in inputs {
-            let (args, ours, serdes) =
-                (Payload { encoding: Encoding::Binary, bytes }, Notes::default(), Notes::default());
-            let hash = Value(&ours).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH);
-            let expected = args.to_value_with(Value(&serdes)).ok();
-            assert_eq!(hash.map(|it| (it, ours.nulls)), expected.map(|it| (it, serdes.nulls)), "{:x?}", args.bytes);
-            well_formed += u32::from(hash.is_some());
-        }
-        assert!(well_formed > 50_000, "{well_formed}");
-    }
-
-    /// With another digest, every retry across an upgrade or a restore would be refused.
-    #[test]
-    fn the_digest_is_pinned() {
-        assert_eq!(of_json(r#"{"a":[null,true,1,-1,0.5,"b"]}"#).short, [162, 79, 104, 10]);
-        let digest = of_json(r#"{"a":[null,true,1,-1,0.5,"b"],"c":null,"d":18446744073709551616}"#);
-        assert_eq!((digest.value, digest.form), (4311352106329973341, 16634239654217130367));
-    }
-}
+mod tests;

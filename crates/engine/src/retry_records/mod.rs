@@ -17,7 +17,7 @@ use loom_protocol::{Call, Encoding, Outcome, Payload, Role, Stamp};
 use smallvec::SmallVec;
 
 pub(crate) use self::digest::{ArgumentsDigest, KnownKeys, MAX_STRINGS, StringPlaces};
-pub use self::digest::{CallDigest, Repeat, refuse_reused_id};
+pub use self::digest::{CallDigest, Repeat, put_off_reused_id, refuse_reused_id};
 pub use self::import::BareRecord;
 use self::import::is_restored_head;
 pub(crate) use self::import::{Imported, read_floors, restored_client};
@@ -174,8 +174,15 @@ impl Record<'_> {
     }
 }
 
-/// A call that seeks its record, and a way to learn whether its event's types [ignore its form](Repeat::repeats).
-pub(crate) type Seeker<'a> = (Repeat, &'a dyn Fn() -> bool);
+/// A call that seeks its record.
+#[derive(Clone, Copy)]
+pub(crate) struct Seeker<'a> {
+    pub(crate) call: Repeat,
+    /// Whether its event's types [ignore its form](Repeat::repeats).
+    pub(crate) ignores_form: &'a dyn Fn() -> bool,
+    /// Works out its [former value](CallDigest::former_value).
+    pub(crate) former_value: &'a dyn Fn() -> u64,
+}
 
 /// Takes the part of a record that `flag` announces.
 fn take_part<const N: usize>(bytes: &mut &[u8], flags: u8, flag: u8) -> Result<Option<[u8; N]>, Damaged> {
@@ -197,8 +204,11 @@ fn read_record(item: SeriesItem<'_>, seeker: Option<Seeker<'_>>) -> Result<Known
     let short = take_part(&mut bytes, flags, HAS_SHORT_DIGEST)?;
     let value = take_part(&mut bytes, flags, HAS_VALUE)?.map(u64::from_le_bytes);
     let form = take_part(&mut bytes, flags, HAS_FORM)?.map_or(0, u64::from_le_bytes);
-    let is_its_own = seeker.is_none_or(|(call, ignores_form)| match (value, short) {
-        (Some(value), _) => call.repeats_recorded((value, form), item.time, ignores_form),
+    let is_its_own = seeker.is_none_or(|Seeker { call, ignores_form, former_value }| match (value, short) {
+        (Some(value), _) => {
+            call.repeats_recorded((value, form), item.time, ignores_form)
+                || call.repeats_former(value, item.time, former_value)
+        }
         (None, Some(short)) => call.repeats_short(short, item.time),
         // Nothing else can tell a retry from another call.
         (None, None) => call.at == item.time,
@@ -295,16 +305,29 @@ pub(crate) fn look_up_call(
 ///
 /// Each role has its own ids and floors. But a call that has another's id, `at` and digest is that one's retry, with a new token.
 #[inline(always)]
-pub(crate) fn look_up_in_other_roles(state: &mut State, home: Slot, call: &CallId) -> Result<Option<Known>, Damaged> {
+pub(crate) fn look_up_in_other_roles(
+    state: &mut State,
+    home: Slot,
+    call: &CallId,
+    former_value: &dyn Fn() -> u64,
+) -> Result<Option<Known>, Damaged> {
     let may_have_any = ROLES.iter().any(|&role| role != call.role && state.accounts.may_have_any(role));
     match call.digest {
-        Some(digest) if may_have_any => search_other_roles(state, home, call, Repeat { digest, at: call.at }),
+        Some(digest) if may_have_any => {
+            let seeker = Seeker { call: Repeat { digest, at: call.at }, ignores_form: &|| true, former_value };
+            search_other_roles(state, home, call, seeker)
+        }
         _ => Ok(None),
     }
 }
 
 #[inline(never)]
-fn search_other_roles(state: &mut State, home: Slot, call: &CallId, repeat: Repeat) -> Result<Option<Known>, Damaged> {
+fn search_other_roles(
+    state: &mut State,
+    home: Slot,
+    call: &CallId,
+    seeker: Seeker<'_>,
+) -> Result<Option<Known>, Damaged> {
     let own = call.role;
     for role in ROLES {
         if role == own || !state.accounts.may_have_any(role) {
@@ -317,7 +340,7 @@ fn search_other_roles(state: &mut State, home: Slot, call: &CallId, repeat: Repe
             record = state.record(home, &spilled_key(&client, call.seq)).map(parse_spilled).transpose()?;
         }
         let Some(record) = record.filter(|record| record.time == call.at) else { continue };
-        if let known @ Known::Outcome(_) = read_record(record, Some((repeat, &|| true)))? {
+        if let known @ Known::Outcome(_) = read_record(record, Some(seeker))? {
             return Ok(Some(if role > own { Known::Withheld } else { known }));
         }
     }

@@ -986,11 +986,26 @@ fn records_of_earlier_formats_answer_their_retries_and_no_other_call() {
         let record = super::parse_spilled(&stored).unwrap();
         let args = Payload { encoding: Encoding::Json, bytes: args.into() };
         let call = Call { client: "c".into(), seq: 1, at, ack: 0, to: Path::root(), event: "pay".into(), args };
-        let known = super::read_record(record, Some(((&call).into(), &|| true)));
+        let former_value = &|| super::CallDigest::former_value(&call.to, &call.event, &call.args);
+        let seeker = super::Seeker { call: (&call).into(), ignores_form: &|| true, former_value };
+        let known = super::read_record(record, Some(seeker));
         let result = Payload { encoding: Encoding::Binary, bytes: b"result".to_vec() };
         matches!(known, Ok(super::Known::Outcome(it)) if it == Outcome::Ok(Stamp { clock: 3, shard: 4 }, result))
     };
     let (none, short, args) = ([0], [2, 162, 79, 104, 10], r#"{"a":[null,true,1,-1,0.5,"b"]}"#);
     assert!(answers(&none, args, 2) && !answers(&none, "{}", 5));
     assert!(answers(&short, args, 2) && answers(&short, args, 5) && !answers(&short, "{}", 2));
+
+    // What a build of data format 10 has stored for these.
+    let stored = [
+        (r#"{"a":1e20}"#, 247531048254193077_u64, 0_u64),
+        (r#"{"a":9.223372036854776e18}"#, 11376907670481433378, 0),
+        (r#"{"a":-1.5e30,"b":100000000000000000000}"#, 18198815283349209227, 7265358620504827472),
+        (r#"{"a":{"b":null},"c":[{"d":null}]}"#, 14421614518642053642, 13604484528387644403),
+        (r#"{"a":1e300}"#, 15801929643798980070, 0),
+    ];
+    for (args, value, form) in stored {
+        let digest = [&[12][..], &value.to_le_bytes(), &form.to_le_bytes()].concat();
+        assert!(answers(&digest, args, 2) && !answers(&digest, r#"{"a":2e20}"#, 2), "{args}");
+    }
 }

@@ -24,8 +24,8 @@ pub(super) struct ClientOutbox {
     repeated: Vec<(ConnectionId, NodeMessage, u32)>,
     /// How many old outputs new subscribers have asked for.
     replays: Vec<(ConnectionId, u64)>,
-    /// The sizes of the first updates that have been built for mirrors that are new to this lane.
-    first_updates: Vec<(ConnectionId, usize)>,
+    /// The work that connections have caused beyond what they send and are sent, in bytes.
+    charges: Vec<(ConnectionId, usize)>,
     /// Each with the number of `messages` that go before it.
     deliveries: Vec<(usize, ConnectionId, Delivery)>,
     /// What is left of the turn's time for subscriptions, and for mirrors.
@@ -90,12 +90,15 @@ impl ClientOutbox {
     }
 
     #[cfg(test)]
-    pub(super) fn first_updates(&self) -> &[(ConnectionId, usize)] {
-        &self.first_updates
+    pub(super) fn charged(&self, connection: ConnectionId) -> usize {
+        self.charges.iter().filter(|(to, _)| *to == connection).map(|(_, bytes)| bytes).sum()
     }
 
-    pub(super) fn note_first_update(&mut self, connection: ConnectionId, bytes: usize) {
-        self.first_updates.push((connection, bytes));
+    /// Counts work against the connection's rate, as if it had sent so many bytes.
+    pub(super) fn charge(&mut self, connection: ConnectionId, bytes: usize) {
+        if bytes > 0 && connection != ADMIN {
+            self.charges.push((connection, bytes));
+        }
     }
 
     /// Has a connection read again, whose reading the gateway had stopped.
@@ -137,8 +140,8 @@ impl ClientOutbox {
         for (connection, outputs) in self.replays.drain(..) {
             driver.note_replay(connection, outputs);
         }
-        for (connection, bytes) in self.first_updates.drain(..) {
-            driver.note_first_update(connection, bytes);
+        for (connection, bytes) in self.charges.drain(..) {
+            driver.charge(connection, bytes);
         }
         let mut sent = 0;
         let mut send_up_to = |driver: &mut T, end: usize| {

@@ -48,6 +48,8 @@ const PERIOD_PER_ENTRY: Duration = Duration::from_micros(16);
 const MAX_PERIOD: Duration = Duration::from_millis(150);
 /// Looking at an entry for one viewer, who may not even see it, costs about as much as sending so many bytes.
 const LOOK_COST: usize = 128;
+/// A mirror is charged so many bytes for each entry that is looked at for its first update. No visible one takes fewer.
+const LOOK_CHARGE: usize = 8;
 /// Once the views have done as much in a turn as to render so many entries, the others wait for the next.
 const TURN_EFFORT: usize = 4096;
 
@@ -81,6 +83,8 @@ struct Topic {
     /// The last probe, and when it was made.
     probe: (u64, Moment),
     beat: Beat,
+    /// No mirror has had an update of it, so it is copied for those that wait.
+    is_new: bool,
     /// It is new, or one of its shards has a new leader, and it has not been polled since.
     has_news: bool,
     /// How many entries have been worked through since the last publication.
@@ -124,8 +128,9 @@ struct Mirror {
     is_queued: bool,
     /// Its next update has been found to be long.
     is_next_long: bool,
-    /// Its client has caused its next update, by opening it or by drawing its connection to another lane.
-    is_next_charged: bool,
+    /// What it has paid for its next update so far, if its client has caused that, by opening it or by drawing its connection to
+    /// another lane. It pays as the work is done, since it may end before the update.
+    paid: Option<usize>,
 }
 
 /// One message of an update.
@@ -231,7 +236,7 @@ impl Mirrors {
             written_at: Moment(0),
             is_queued: false,
             is_next_long: false,
-            is_next_charged: true,
+            paid: Some(0),
         };
         self.add(uplink, id, context, mirror);
         Ok(())
@@ -248,6 +253,7 @@ impl Mirrors {
             announced: (None, 0),
             probe: (1, now),
             beat,
+            is_new: true,
             has_news: true,
             entries_worked: 0,
             ends_round: None,
@@ -259,7 +265,7 @@ impl Mirrors {
         topic.assembly.expect(now, &mirror.viewer, mirror.incarnation.is_some());
         mirror.awaits = topic.assembly.question();
         mirror.syncs = mirror.syncs.back().map(|&(_, n)| (mirror.awaits, n)).into_iter().collect();
-        (mirror.is_queued, mirror.is_next_charged) = (true, true);
+        (mirror.is_queued, mirror.paid) = (true, Some(0));
         if !mirror.unsent.is_empty() {
             self.long_updates.entry(id.0).or_insert(LongUpdate { mirror: id, waiting: Vec::new() });
         }
@@ -379,10 +385,19 @@ impl Mirrors {
         }
     }
 
-    pub(super) fn handle_feed(&mut self, uplink: &mut Uplink<'_>, from: ShardId, feed: ViewFeed) {
+    pub(super) fn handle_feed(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        from: ShardId,
+        feed: ViewFeed,
+    ) {
         // A shard may go on feeding a lane for a while after its last mirror has ended.
         let context = feed.context().clone();
         let Some(topic) = self.topics.get_mut(&context) else { return };
+        if let Some((id, mirror)) = topic.mirrors.iter_mut().next().filter(|_| topic.is_new) {
+            mirror.pay(clients, id.0, feed.record_bytes());
+        }
         let redirect = feed.redirect().and_then(|(top, hint)| Some((top.clone(), hint?.clone())));
         if topic.assembly.handle_feed(uplink.now(), feed) {
             topic.schedule(uplink.now(), &context, &mut self.agenda);
@@ -435,23 +450,30 @@ impl Mirrors {
     }
 
     /// Picks a slice of the topic's update, if it has one under way. After the last, its mirror is queued to be sent that.
-    fn pick_some(&mut self, clients: &mut ClientOutbox, context: &Path) {
+    /// Returns how many entries have been looked at.
+    fn pick_some(&mut self, clients: &mut ClientOutbox, context: &Path) -> usize {
         let topic = self.topics.get_mut(context).expect("only a topic is on the agenda");
-        let Some((id, resident, mut picking)) = topic.picking.take() else { return };
+        let Some((id, resident, mut picking)) = topic.picking.take() else { return 0 };
         let mirror = topic.mirrors.get_mut(&id).expect("an update is picked only for a mirror");
-        if !topic.assembly.cache().pick_some(&mirror.viewer, &mut picking) {
-            return topic.picking = Some((id, resident, picking));
+        let is_picked = topic.assembly.cache().pick_some(&mirror.viewer, &mut picking);
+        let looks = topic.assembly.cache().take_looks();
+        mirror.pay(clients, id.0, LOOK_CHARGE * looks);
+        if !is_picked {
+            topic.picking = Some((id, resident, picking));
+            return looks;
         }
+        topic.is_new = false;
         mirror.begin_update(clients, id, &topic.assembly, resident, unshared(picking.into_changes()));
         self.queue.push_back(id);
         if mirror.unsent.is_empty() {
             self.end_long_update(id);
         }
+        looks
     }
 
     /// Returns how much work that was, in entries rendered.
     fn poll_topic(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, context: &Path) -> usize {
-        self.pick_some(clients, context);
+        let looks = self.pick_some(clients, context);
         let (now, topic) = (uplink.now(), self.topics.get_mut(context).expect("only a topic is on the agenda"));
         topic.due = Moment::NEVER;
         if topic.assembly.answered() >= topic.probe.0 && now >= topic.next_probe(uplink) {
@@ -463,7 +485,7 @@ impl Mirrors {
         topic.is_held_by_round = topic.ends_round.is_some();
         let has_news = std::mem::take(&mut topic.has_news);
         let mut deadline = topic.assembly.poll(now, |ask| send(uplink, ask, has_news));
-        let effort = topic.assembly.effort() + topic.assembly.cache().take_looks() * LOOK_COST / ENTRY_COST;
+        let effort = topic.assembly.effort() + (looks + topic.assembly.cache().take_looks()) * LOOK_COST / ENTRY_COST;
         if topic.picking.is_some() {
             deadline = now;
         } else if topic.assembly.is_settled() {
@@ -565,7 +587,9 @@ impl Mirrors {
                 }
             };
             topic.entries_worked = topic.entries_worked.saturating_add(changes.entries_worked as u32);
-            built = ENTRY_COST * changes.entries_worked + LOOK_COST * cache.take_looks();
+            let looks = cache.take_looks();
+            mirror.pay(clients, id.0, LOOK_CHARGE * looks);
+            (topic.is_new, built) = (false, ENTRY_COST * changes.entries_worked + LOOK_COST * looks);
             let shared_bytes: usize = changes.public.iter().map(|piece| piece.bytes()).sum();
             mirror.begin_update(clients, id, &topic.assembly, resident, changes);
             built += PICKING_COST * (mirror.unsent_bytes() - shared_bytes);
@@ -630,6 +654,14 @@ impl Mirror {
         }
     }
 
+    /// Charges work for its next update, if its client has caused that.
+    fn pay(&mut self, clients: &mut ClientOutbox, connection: ConnectionId, bytes: usize) {
+        if let Some(paid) = &mut self.paid {
+            *paid += bytes;
+            clients.charge(connection, bytes);
+        }
+    }
+
     fn unsent_bytes(&self) -> usize {
         self.unsent.iter().map(|message| message.bytes).sum()
     }
@@ -654,8 +686,8 @@ impl Mirror {
             let identity = is_first.then_some(resident.identity);
             self.split_into_messages(public, MirrorUpdate { id, changes, stamp: self.stamp, synced, identity });
         }
-        if std::mem::take(&mut self.is_next_charged) {
-            clients.note_first_update(connection, self.unsent_bytes());
+        if let Some(paid) = self.paid.take() {
+            clients.charge(connection, self.unsent_bytes().saturating_sub(paid));
         }
     }
 

@@ -464,7 +464,7 @@ impl Gateway {
                 self.calls.windows().handle_allowances(uplink.now(), from, *allowances)
             }
             ToGateway::Roll(roll, answer) => self.visits.handle_answer(uplink, clients, (from, roll), *answer),
-            ToGateway::View(feed) => self.mirrors.handle_feed(uplink, from, *feed),
+            ToGateway::View(feed) => self.mirrors.handle_feed(uplink, clients, from, *feed),
             ToGateway::Feed(feed) => self.subscriptions.handle_feed(uplink, clients, *feed),
             ToGateway::Redirect(context, hint) => self.subscriptions.handle_redirect(uplink, from, &context, hint),
         }

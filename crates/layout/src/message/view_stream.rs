@@ -136,6 +136,11 @@ impl ViewFeed {
         &self.context
     }
 
+    /// The size of the records that it brings.
+    pub fn record_bytes(&self) -> usize {
+        if let News::Slice(slice) = &self.news { slice.records.len() } else { 0 }
+    }
+
     /// The path that the sender does not own, if that is its news, and what it knows of the owner.
     pub fn redirect(&self) -> Option<(&Path, Option<&Route>)> {
         match &self.news {

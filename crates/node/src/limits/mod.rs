@@ -112,6 +112,12 @@ impl ConnectionLimits {
         self.accounts.lock().open(clock::moment(), Holder::Address(host(address)), self.limits.address).clone()
     }
 
+    /// For work that is done for a player whose connection has ended.
+    pub(crate) fn account_of_player(&self, subject: &str) -> Arc<Account> {
+        let holder = Holder::Subject(subject.into(), Role::Player);
+        self.accounts.lock().open(clock::moment(), holder, self.limits.player).clone()
+    }
+
     /// For an HTTP connection, which has this permit for its address.
     pub(crate) fn meter(&self, by_address: &Permit) -> ByteMeter {
         ByteMeter::new(by_address.account.clone(), false, &self.strangers)

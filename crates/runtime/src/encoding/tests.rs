@@ -239,3 +239,34 @@ fn an_operator_sees_the_exact_form_as_json() {
     let stored = binary(encode(&(Some(Some(())), 1)));
     assert_eq!(stored.to_json().unwrap(), serde_json::json!([null, 1]));
 }
+
+#[test]
+fn an_argument_is_read_a_few_times_at_most_however_many_others_are_read_as_json() {
+    thread_local! {
+        static READINGS: Cell<u32> = const { Cell::new(0) };
+    }
+
+    fn counted<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+        READINGS.set(READINGS.get() + 1);
+        u8::deserialize(deserializer)
+    }
+
+    #[derive(Deserialize)]
+    struct Many {
+        #[serde(deserialize_with = "counted")]
+        a: u8,
+        b: BTreeMap<u8, u8>,
+        c: BTreeMap<u8, u8>,
+        d: BTreeMap<u8, u8>,
+        e: BTreeMap<u8, u8>,
+    }
+
+    let value = serde_json::json!({"a": 1, "b": {"2": 2}, "c": {"3": 3}, "d": {"4": 4}, "e": {"5": 5}});
+    let args = Payload::from_value(Encoding::Binary, &value).unwrap();
+    let Many { a, b, c, d, e } = decode_arguments(&args).unwrap();
+    assert_eq!((a, b[&2], c[&3], d[&4], e[&5], READINGS.get()), (1, 2, 3, 4, 5, 3));
+
+    let pairs = b"\xa1b\x81\xa12\x02\xa1c\x81\xa13\x03".repeat(0x4000);
+    let repeated = Payload { encoding: Encoding::Binary, bytes: [&b"\xde\x80\x00"[..], &pairs].concat() };
+    assert!(decode_arguments::<Many>(&repeated).is_err());
+}

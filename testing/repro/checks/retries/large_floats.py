@@ -2,7 +2,6 @@
 
 import struct
 
-import marks
 from lab import OK, Cluster, Socket, binary_call, check, now_ms, outcome, require
 
 
@@ -22,7 +21,6 @@ def judge_retry(digits):
 
 
 @check
-@marks.open_bug("engine-4")
 def retry_of_a_large_float_in_the_other_encoding(control):
     """1. Call `quote` in MessagePack, with 1e20 for an `f64`.
     2. Retry in JSON, with the same id and `at`, and that number as JavaScript writes it: a 1 and 20 zeros.

@@ -4,12 +4,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import marks
 from lab import Cluster, check, now_ms, outcome
 
 
 @check
-@marks.open_bug("engine-2")
 def reused_id_at_another_home_while_the_first_is_open(control):
     """1. Two stalls are on one shard, and the first one's annex is on another node. Pause that node for a second.
     2. Call the first stall, whose event waits for the annex.

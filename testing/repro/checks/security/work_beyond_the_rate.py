@@ -15,7 +15,6 @@ KEYS_WITHIN_KEYS = b"\x81" * 8 + b'\xa1"' + b"\x01" * 8
 
 @check
 @marks.timed
-@marks.open_bug("access-1")
 def rate_small_calls_under_an_open_id(control):
     """Once a second, a player sends n0 one frame. It has a call of 1 MB, which is a list of floats, and then 200 calls
     without arguments under the same `client` and `seq`. That is 450 messages' worth, where the rate is 500. The event
@@ -34,7 +33,6 @@ def rate_small_calls_under_an_open_id(control):
 
 @check
 @marks.timed
-@marks.open_bug("access-2")
 def rate_keys_within_keys(control):
     """Twice a second, a player sends n1 a call of 1 MB for a room of n0, which is within the rate. The event does not
     exist. Its one argument is a list of maps whose keys are maps, eight deep. Another player must not wait for a second
@@ -48,7 +46,6 @@ def rate_keys_within_keys(control):
 
 @check
 @marks.timed
-@marks.open_bug("access-1")
 def rate_one_frame_for_each_node(control):
     """Both together. A player sends each of three nodes one frame: the call with keys within keys, and 200 small ones
     under its id. Three seconds later all must be live, and another player must be answered within 5 s. In the control

@@ -282,6 +282,26 @@ fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
 }
 
 #[test]
+fn results_count_against_the_rate_of_a_player_who_leaves_before_they_come() {
+    let fixture = Fixture::secure(1, &["--player-rate=10"]);
+    let mut player = fixture.player("eve");
+    player.call("whoami", json!({}));
+    let calls = [("drone", json!({"ms": 200})), ("answer", json!({"bytes": 900_000}))];
+    let calls = calls.map(|(event, args)| player.prepare("/", event, args));
+    player.send(&json!(calls));
+    drop(player);
+    std::thread::sleep(Duration::from_millis(500));
+    let token = fixture.keys().token("eve", Role::Player);
+    let status = || fixture.http("GET /v1/schema", Some(&token), "").status;
+    // These requests alone stay within its burst.
+    let is_refused = |_| {
+        std::thread::sleep(Duration::from_millis(1000));
+        status() == 429
+    };
+    assert!((0..3).any(is_refused));
+}
+
+#[test]
 fn a_player_who_waits_for_its_rate_still_hears_from_the_node() {
     let fixture = Fixture::secure(1, &["--player-rate=10"]);
     let mut player = fixture.player("ada");

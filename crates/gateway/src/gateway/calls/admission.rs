@@ -5,9 +5,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_engine::{Purpose, Repeat, Request, limits, refuse_reused_id};
+use loom_engine::{Purpose, Repeat, Request, limits, put_off_reused_id, refuse_reused_id};
 use loom_pages::KeyHash;
-use loom_protocol::{CallError, ErrorCode, Overload};
+use loom_protocol::{Call, CallError, ErrorCode, Overload};
 use loom_units::{Random, table_hash};
 use smallvec::SmallVec;
 
@@ -196,6 +196,14 @@ impl Calls {
         Ok(())
     }
 
+    /// Whether `call` is the one that is open in this slot. Most duplicates have the same bytes, and need no digest.
+    fn is_repeated_by(&mut self, slot: usize, call: &Call) -> bool {
+        let open = &self.open[slot].request().call;
+        let ignores_form = || self.builds.ignores_form(&call.to, &call.event);
+        (open.to == call.to && open.event == call.event)
+            && (open.args == call.args || Repeat::from(call).repeats(self.open.digest_of(slot), ignores_form))
+    }
+
     /// The reasons that lie in the other calls of its client and its connection.
     #[inline(never)]
     fn judge_beside_others(
@@ -227,12 +235,14 @@ impl Calls {
         }
         // A duplicate adds no work, so no further limit applies to it.
         if let Some(slot) = original {
-            let open = &self.open[slot].request().call;
-            if Repeat::from(call).repeats(open.into(), || self.builds.ignores_form(&call.to, &call.event)) {
+            if self.is_repeated_by(slot, call) {
                 return Ok(Verdict::Duplicate(slot));
             }
             if !arrival.request.purpose.is_event() {
                 return Err(refuse_reused_id().into());
+            }
+            if self.open[slot].request().home() != arrival.request.home() {
+                return Err(put_off_reused_id().into());
             }
             let is_full = load.calls >= limit || self.open.is_full();
             return if is_full { overloaded(Overload::ConnectionCalls(limit)) } else { Ok(Verdict::Rival) };
@@ -243,6 +253,10 @@ impl Calls {
         let has_paused = pipeline.paused_until().is_some();
         pipeline.note_in_order();
         self.check_room(uplink, client)?;
+        if self.queries.contains(call) {
+            let bytes = self.table[client].pipeline.put_back_queries_after(call.seq, &mut self.open);
+            clients.charge(arrival.connection, bytes);
+        }
         if !is_retry {
             return Ok(Verdict::Open(Duration::ZERO));
         }

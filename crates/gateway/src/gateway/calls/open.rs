@@ -4,11 +4,11 @@ use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_engine::{Predecessor, Purpose, Request, RequestId, SendingNumber};
+use loom_engine::{Predecessor, Purpose, Repeat, Request, RequestId, SendingNumber};
 use loom_pages::{Slots, prefetch};
 use loom_protocol::CallError;
 use loom_protocol::timing::Cause;
-use loom_units::{Moment, ShardId, Term};
+use loom_units::{HashMap, Moment, ShardId, Term};
 
 use super::destinations::{Destinations, Listing, Sort};
 use super::ring::{Ring, Ticket};
@@ -31,6 +31,8 @@ pub(super) struct OpenCalls {
     /// For each [`Sort`].
     by_age: [Ring; 2],
     pub(super) destinations: Destinations,
+    /// By their slots, the digests of those that another call has been compared with.
+    digests: HashMap<usize, Repeat>,
     /// The size of their arguments.
     bytes: usize,
     max_bytes: usize,
@@ -103,6 +105,8 @@ impl Nature {
     const RIVAL: u8 = 2;
     const ACKS_AT_ONCE: u8 = 4;
     const REUSABLE: u8 = 8;
+    /// Its digest has been worked out since.
+    const DIGESTED: u8 = 16;
 
     #[inline]
     fn of(request: &Request, is_query: bool) -> Self {
@@ -125,8 +129,18 @@ impl Nature {
 
 impl OpenCalls {
     pub(super) fn new(seed: u64, max_bytes: usize) -> Self {
-        let (slots, by_age, destinations) = Default::default();
-        Self { slots, by_age, destinations, bytes: 0, max_bytes, serial: seed, last_sending: 0, shrunk_at: Moment(0) }
+        let (slots, by_age, destinations, digests) = Default::default();
+        Self {
+            slots,
+            by_age,
+            destinations,
+            digests,
+            bytes: 0,
+            max_bytes,
+            serial: seed,
+            last_sending: 0,
+            shrunk_at: Moment(0),
+        }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -198,8 +212,23 @@ impl OpenCalls {
         if let Some(listing) = call.listing() {
             self.destinations.remove(listing);
         }
+        if call.nature.has(Nature::DIGESTED) {
+            self.forget_digest(slot);
+        }
         self.bytes -= call.bytes();
         call
+    }
+
+    /// It is worked out once, since a small call must not cause work in proportion to a large one.
+    pub(super) fn digest_of(&mut self, slot: usize) -> Repeat {
+        let call = &mut self.slots[slot];
+        call.nature.0 |= Nature::DIGESTED;
+        *self.digests.entry(slot).or_insert_with(|| Repeat::from(&call.request.call))
+    }
+
+    #[cold]
+    fn forget_digest(&mut self, slot: usize) {
+        self.digests.remove(&slot);
     }
 
     /// The slot of the call of which `id` names any sending, if it is still open.
@@ -278,6 +307,7 @@ impl OpenCalls {
             && (self.slots.is_empty() || now - self.shrunk_at >= SHRINK_EVERY);
         if is_sparse {
             self.slots.shrink_to_fit();
+            self.digests.shrink_to_fit();
             self.shrunk_at = now;
         }
         is_sparse

@@ -319,6 +319,20 @@ impl ClientPipeline {
         }
     }
 
+    /// The query `seq` is about to come before these open ones, which must then be read again. Each waits until it is the first, so
+    /// further such queries don't have it sent again and again. Returns the size of their arguments.
+    pub(super) fn put_back_queries_after(&self, seq: u64, open: &mut OpenCalls) -> usize {
+        let mut bytes = 0;
+        for &(_, slot) in &self.calls()[self.position(seq)..] {
+            if !open[slot].is_query() || open[slot].sent_to().is_none() {
+                break;
+            }
+            open[slot].note_out_of_order();
+            bytes += open[slot].bytes();
+        }
+        bytes
+    }
+
     /// Whether the open call before the call `seq` is a query.
     pub(super) fn has_query_before(&self, seq: u64, open: &OpenCalls) -> bool {
         self.calls()[..self.position(seq)].last().is_some_and(|&(_, slot)| open[slot].is_query())

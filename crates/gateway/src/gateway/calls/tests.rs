@@ -11,6 +11,7 @@ use crate::gateway::windows::Flows;
 use crate::network::router::Change;
 
 mod outages;
+mod repeats;
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 

@@ -57,7 +57,12 @@ impl Bench {
     fn feed(&mut self, news: Value) {
         self.now = self.now + Duration::from_millis(200);
         let feed = json!({"context": "/", "top": "/", "stream": self.ask["stream"], "news": news});
-        self.mirrors.handle_feed(&mut self.lane.uplink(self.now), SHARD, serde_json::from_value(feed).unwrap());
+        self.mirrors.handle_feed(
+            &mut self.lane.uplink(self.now),
+            &mut self.clients,
+            SHARD,
+            serde_json::from_value(feed).unwrap(),
+        );
         self.poll();
     }
 
@@ -91,7 +96,7 @@ fn the_snapshot_after_a_handover_is_charged() {
         json!({"origin": [1, 1], "number": 0, "records": [], "watermark": 2, "copied": [2, []], "answer": [2, 2]});
     new.feed(json!({"Slice": slice}));
     assert!(new.clients.messages().iter().any(|(to, _)| *to == ConnectionId(2)), "it has no snapshot");
-    assert!(new.clients.first_updates().iter().any(|&(to, bytes)| to == ConnectionId(2) && bytes > 0));
+    assert!(new.clients.charged(ConnectionId(2)) > 0);
 }
 
 #[test]
@@ -182,7 +187,12 @@ fn busy_views_give_up_their_history_before_any_mirror_ends() {
             let mut slice = json!({"origin": [1, 1], "number": number, "records": records, "watermark": clock});
             (slice["copied"], slice["answer"]) = (json!([1, []]), json!([clock, clock]));
             let feed = json!({"context": ask["context"], "top": ask["top"], "stream": ask["stream"], "news": {"Slice": slice}});
-            bench.mirrors.handle_feed(&mut bench.lane.uplink(bench.now), SHARD, serde_json::from_value(feed).unwrap());
+            bench.mirrors.handle_feed(
+                &mut bench.lane.uplink(bench.now),
+                &mut bench.clients,
+                SHARD,
+                serde_json::from_value(feed).unwrap(),
+            );
         }
         bench.poll();
         assert_eq!(bench.mirrors.count_of(ConnectionId(2)), 8, "{:?}", bench.clients.messages().last());
@@ -217,7 +227,12 @@ fn many_views_that_are_due_at_once_take_turns() {
         let mut slice = json!({"origin": [1, 1], "number": 0, "records": records, "watermark": 1});
         (slice["copied"], slice["answer"]) = (json!([1, []]), json!([1, 1]));
         let feed = json!({"context": hall, "top": hall, "stream": ask["stream"], "news": {"Slice": slice}});
-        bench.mirrors.handle_feed(&mut bench.lane.uplink(bench.now), SHARD, serde_json::from_value(feed).unwrap());
+        bench.mirrors.handle_feed(
+            &mut bench.lane.uplink(bench.now),
+            &mut bench.clients,
+            SHARD,
+            serde_json::from_value(feed).unwrap(),
+        );
     }
     let published = |bench: &Bench| bench.mirrors.topics.values().filter(|it| it.assembly.answered() > 0).count();
     bench.poll();
@@ -260,4 +275,19 @@ fn a_shard_that_has_failed_is_not_asked_for_a_view_again_until_it_has_a_new_lead
     assert!(!is_asked_within(&mut bench, 30));
     bench.mirrors.handle_change(&bench.lane.uplink(bench.now), SHARD);
     assert!(is_asked_within(&mut bench, 1));
+}
+
+#[test]
+fn a_mirror_pays_for_its_first_copy_as_that_comes_and_not_for_later_changes() {
+    let mut bench = Bench::new(1);
+    let record = |hall| (Stamp::default(), format!("/hall:{hall}"), 0_u8, vec![0_u8, 1], vec![0_u8; 4]);
+    let records: Vec<u8> = (0..100).flat_map(|hall| postcard::to_stdvec(&record(hall)).unwrap()).collect();
+    bench.feed(json!({"Slice": {"origin": [1, 1], "number": 0, "records": records, "watermark": 1}}));
+    assert_eq!((bench.clients.len(), bench.clients.charged(ConnectionId(1))), (0, records.len()));
+
+    bench.slices = 1;
+    bench.feed_slice(true);
+    let charged = bench.clients.charged(ConnectionId(1));
+    bench.feed(json!({"Slice": {"origin": [1, 1], "number": 2, "records": records, "watermark": 1}}));
+    assert!(bench.clients.len() > 0 && bench.clients.charged(ConnectionId(1)) == charged);
 }

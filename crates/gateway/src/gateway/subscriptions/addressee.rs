@@ -14,7 +14,7 @@ pub(in crate::gateway) struct Addressee {
     player: Option<CompactString>,
     /// It has been passed over up to this number, and has not been told. So outputs for others cost it no message each.
     untold: Option<u64>,
-    /// The outputs before this one were there when it subscribed. It is charged for those that it gets.
+    /// The outputs before this one were there when it subscribed. It is charged for them.
     pub(super) live_from: u64,
     /// Its connection has asked where to watch, and so chooses its nodes by itself.
     pub(super) is_guided: bool,

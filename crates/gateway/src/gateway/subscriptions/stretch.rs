@@ -16,6 +16,8 @@ use crate::gateway::client_outbox::ClientOutbox;
 const BATCH_BYTES: usize = 16 << 10;
 /// About what an output's message takes beside its context and its data.
 const ENVELOPE_BYTES: usize = 96;
+/// An old output for others has been read for the subscriber, but is neither encoded nor sent. It counts for this fraction of its size.
+const WITHHELD_DISCOUNT: usize = 2;
 
 /// Consecutive outputs of one incarnation.
 #[derive(Default)]
@@ -94,6 +96,9 @@ impl Stretch {
                 break;
             }
             if addressee.passes_over(&batch.receivers, batch.end) {
+                if *n < addressee.live_from {
+                    clients.charge(to, (batch.bytes + batch.receivers.bytes()) / WITHHELD_DISCOUNT);
+                }
                 *n = batch.end;
                 continue;
             }

@@ -23,6 +23,8 @@ struct Bench {
     output: Vec<u8>,
     /// How many outputs have been charged for.
     charged: u64,
+    /// What the first connection has been charged beside, in bytes.
+    charged_bytes: usize,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -38,6 +40,7 @@ impl Bench {
             outputs_per_feed: OUTPUTS_PER_FEED,
             output: Vec::new(),
             charged: 0,
+            charged_bytes: 0,
             awaited: HashMap::default(),
         }
     }
@@ -71,6 +74,7 @@ impl Bench {
             self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
         self.charged += clients.replayed();
+        self.charged_bytes += clients.charged(ConnectionId(0));
         clients.spell_out_deliveries();
         for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
@@ -348,4 +352,15 @@ fn a_player_is_charged_only_for_the_past_outputs_that_it_gets() {
         bench.round_trip();
         assert_eq!(bench.charged, charged);
     }
+}
+
+#[test]
+fn old_outputs_for_other_players_are_charged_too() {
+    let mut bench = Bench::new();
+    bench.output = loom_protocol::receivers::Receivers::join(["ada"], &[0; 100]);
+    let eve = Addressee::of(&loom_protocol::Caller::new("eve", loom_protocol::Role::Player), false);
+    let start = Start { from: Some(1), ..Start::default() };
+    bench.subscriptions.subscribe(Moment(0), (ConnectionId(0), eve), Path::root(), start);
+    (0..10).for_each(|_| _ = bench.round_trip());
+    assert!(bench.charged == 0 && bench.charged_bytes > 2000 * 50, "{}", bench.charged_bytes);
 }
