@@ -7,6 +7,7 @@ import json
 import os
 import sys
 from pathlib import Path
+from typing import Any
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -21,6 +22,11 @@ DRIVERS = {
     "python": [sys.executable, HERE / "drivers/driver.py"],
     "csharp": ["mono", BINARIES / "csharp/Driver.exe"],
 }
+
+
+def parse_json(text: str | bytes) -> Any:
+    """Keeps the sign of `-0`, as a node does for a float."""
+    return json.loads(text, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
 
 
 class Failure(Exception):
@@ -90,7 +96,7 @@ class Driver:
 
     async def read(self):
         async for line in self.process.stdout:
-            report = json.loads(line)
+            report = parse_json(line)
             self.reports[report.pop("of")].put_nowait(report)
 
 

@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosed
 
-from .driving import HERE, MAX_WAIT, Failure, driver, expect
+from .driving import HERE, MAX_WAIT, Failure, driver, expect, parse_json
 
 # The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
 CLOCK_OFFSET = 86_400
@@ -138,7 +138,7 @@ class Stage:
             async for frame in socket:
                 if self.wants_token and not presented and len(frame.encode()) > ANONYMOUS_FRAME_BYTES:
                     return
-                parsed = json.loads(frame)
+                parsed = parse_json(frame)
                 for message in parsed if isinstance(parsed, list) else [parsed]:
                     if self.refuses(socket, message.get("token")):
                         error = {"code": "unauthorized", "message": "the signature is wrong", "retry": False}

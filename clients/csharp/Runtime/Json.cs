@@ -18,8 +18,10 @@ namespace Loom
         static readonly Json False = new Json(JsonKind.Boolean, null, 0);
         /// <summary>The content of a number whose bits are those of a double.</summary>
         static readonly object Real = new object();
+        /// <summary>The same for one that was read with a fraction or an exponent. It stays a float, even if it is whole.</summary>
+        static readonly object ReadReal = new object();
 
-        /// <summary>A string, a list or a dictionary. For a number: null for a long, Real, or else its digits.</summary>
+        /// <summary>A string, a list or a dictionary. For a number: null for a long, Real, ReadReal, or else its digits.</summary>
         readonly object content;
         readonly long bits;
 
@@ -83,6 +85,9 @@ namespace Loom
         internal static Json Owning(List<Json> items) => new Json(JsonKind.Array, items);
         internal static Json Owning(Dictionary<string, Json> members) => new Json(JsonKind.Object, members);
         internal static Json OfDigits(string digits) => new Json(JsonKind.Number, digits);
+        internal static Json OfFloat(double value) => new Json(JsonKind.Number, ReadReal, BitConverter.DoubleToInt64Bits(value));
+
+        bool IsReal => content == Real || content == ReadReal;
 
         public bool AsBoolean()
         {
@@ -116,7 +121,7 @@ namespace Loom
                 case "-Infinity": return double.NegativeInfinity;
             }
             if (ContentOf(JsonKind.Number) == null) return bits;
-            if (content == Real) return BitConverter.Int64BitsToDouble(bits);
+            if (IsReal) return BitConverter.Int64BitsToDouble(bits);
             return Doubles.Parse((string)content);
         }
 
@@ -152,7 +157,7 @@ namespace Loom
                     if (!member.Value.Equals(other.Find(member.Key))) return false;
                 return Table.Count == other.Table.Count;
             }
-            if (content == Real || other.content == Real) return AsDouble().Equals(other.AsDouble());
+            if (IsReal || other.IsReal) return AsDouble().Equals(other.AsDouble());
             return bits == other.bits && (string)content == (string)other.content;
         }
 
@@ -174,6 +179,7 @@ namespace Loom
                 case JsonKind.String: return JsonText.WriteString(text, (string)content);
                 case JsonKind.Number:
                     if (content == Real) return text.Append(JsonText.Digits(AsDouble()));
+                    if (content == ReadReal) return text.Append(JsonText.FloatDigits(AsDouble()));
                     return text.Append((string)content ?? bits.ToString(CultureInfo.InvariantCulture));
                 case JsonKind.Array:
                     text.Append('[');

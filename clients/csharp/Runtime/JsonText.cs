@@ -53,6 +53,13 @@ namespace Loom
             return isExact ? digits : value.ToString("G17", CultureInfo.InvariantCulture);
         }
 
+        /// <summary>The same digits, in a form that no reader takes for an integer.</summary>
+        public static string FloatDigits(double value)
+        {
+            var digits = Digits(value);
+            return digits.Contains(".") || digits.Contains("E") ? digits : digits + ".0";
+        }
+
         Json ReadValue(int depth)
         {
             if (depth > MaxDepth) throw Fault();
@@ -131,7 +138,7 @@ namespace Loom
             long whole;
             if (isWhole)
                 return long.TryParse(digits, NumberStyles.Integer, CultureInfo.InvariantCulture, out whole) ? whole : Json.OfDigits(digits);
-            return Doubles.Parse(digits);
+            return Json.OfFloat(Doubles.Parse(digits));
         }
 
         bool Take(string word)

@@ -16,12 +16,12 @@ export function parse(text: string): unknown {
   );
 }
 
-/** A `bigint` is written with all its digits, and a zero with its sign. Throws for a number that is not finite. */
+/** A `bigint` is written with all its digits, and a zero with its sign but no fraction, so that only a float keeps that sign. Throws for a number that is not finite. */
 export function stringify(whole: unknown): string {
   const marked = JSON.stringify(whole, (_, value) => {
     if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}`);
-    if (Object.is(value, -0)) return `${MARK}-0.0`;
+    if (Object.is(value, -0)) return `${MARK}-0`;
     return typeof value === "bigint" ? MARK + value : value;
   });
-  return marked.includes(MARK) ? marked.replace(new RegExp(`"${MARK}(-?[\\d.]+)"`, "g"), "$1") : marked;
+  return marked.includes(MARK) ? marked.replace(new RegExp(`"${MARK}(-?\\d+)"`, "g"), "$1") : marked;
 }

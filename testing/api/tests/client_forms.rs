@@ -305,3 +305,30 @@ fn a_negative_zero_keeps_its_sign_as_a_float_and_is_zero_as_an_integer() {
         assert!(read_everywhere::<u8>(other).iter().all(Result::is_err), "{other}");
     }
 }
+
+#[test]
+fn a_zero_with_a_sign_is_an_integer_in_a_value_of_any_form_unless_it_has_a_fraction() {
+    #[loom::data]
+    #[serde(tag = "type")]
+    enum Tagged {
+        One { raw: loom::Raw, float: f64 },
+    }
+
+    #[loom::data]
+    struct Zeros {
+        raw: loom::Raw,
+        value: serde_json::Value,
+        float: f64,
+        tagged: Tagged,
+    }
+
+    for (zero, is_integer) in [("-0", true), ("-0.0", false)] {
+        let text = r#"{"raw":[Z],"value":{"a\"":"-0.0","x":Z},"float":Z,"tagged":{"type":"One","raw":Z,"float":Z}}"#;
+        let args = Payload { encoding: Encoding::Json, bytes: text.replace('Z', zero).into() };
+        let Zeros { raw, value, float, tagged: Tagged::One { raw: inner_raw, float: inner_float } } =
+            decode_arguments(&args).unwrap();
+        let are_integers = [raw.decode::<[i8; 1]>().is_ok(), value["x"].is_u64(), inner_raw.decode::<u8>().is_ok()];
+        assert_eq!(are_integers, [is_integer; 3], "{zero}");
+        assert!(float.is_sign_negative() && inner_float.is_sign_negative(), "{zero}");
+    }
+}

@@ -7,7 +7,7 @@
 
 mod buffer;
 mod json;
-mod singles;
+mod spellings;
 
 use std::cell::Cell;
 use std::fmt;
@@ -204,10 +204,20 @@ impl<'de, V: Visitor<'de>, const JSON: bool> Visitor<'de> for Guard<V, JSON> {
     }
 
     passes_on! {
-        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32) visit_f64(it: f64)
+        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32)
         visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
         visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
         visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
+    }
+
+    /// A type of integers or of floats has its own way to a number in JSON. So here any value is wanted, or a buffer takes it for later.
+    #[inline]
+    fn visit_f64<E: de::Error>(self, number: f64) -> Result<V::Value, E> {
+        let is_minus_zero = JSON && number == 0.0 && number.is_sign_negative();
+        if is_minus_zero && !buffer::is_of_buffer::<V>() && spellings::are_zeros_integers() {
+            return self.inner.visit_u64(0);
+        }
+        self.inner.visit_f64(number)
     }
 
     checks_text!(visit_str(&str) visit_borrowed_str(&'de str) visit_string(String));

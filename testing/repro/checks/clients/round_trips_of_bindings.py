@@ -2,7 +2,6 @@
 
 import subprocess
 
-import marks
 from lab import CommandedCluster, check, require
 from support.attending_drivers import SHIMS, addresses_of, mono_program
 
@@ -37,7 +36,6 @@ def csharp_bindings_give_values_back(control):
 
 
 @check
-@marks.open_bug("lead-9")
 def csharp_makes_a_whole_float_an_integer(control):
     """The same for `1.0` in a `serde_json::Value`."""
     is_same = round_trips(control)["WholeFloat"]

@@ -1,12 +1,10 @@
 """JavaScript's `-0`, which `Math.round(-0.2)` and `-5 % 5` give, in an argument that may have any form."""
 
-import marks
 from lab import CommandedCluster, check, require
 from support.attending_drivers import Client, languages, told
 
 
 @check
-@marks.open_bug("client-4")
 def zero_of_typescript_is_no_integer_in_a_raw(control):
     """A TypeScript client sends `-0` within a `loom::Raw`, which an event stores and a query reads as an untagged enum
     with an integer, and within a `serde_json::Value`, whose handler takes it `as_i64`. `-0` is promised to be 0 as an

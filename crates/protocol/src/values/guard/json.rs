@@ -10,7 +10,7 @@ use serde_json::de::{IoRead, Read};
 use serde_json::value::RawValue;
 
 use super::buffer::{by_way_of_buffer, is_of_buffer};
-use super::{Depth, Guard, Names, Place, Sender, singles};
+use super::{Depth, Guard, Names, Place, Sender, spellings};
 use crate::json::Tree;
 use crate::json_forms::{KEY_DEPTH, RAW_JSON, float_named, resembles_none};
 use crate::transcode::JsonStream;
@@ -61,7 +61,7 @@ impl Reading {
 #[inline]
 pub fn read_json<'de, T: Deserialize<'de>>(text: &'de str, sender: Sender) -> Parsed<T> {
     let reading = Reading { sender, keys_left: KEY_DEPTH };
-    singles::reading(text, || {
+    spellings::reading(text, || {
         reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| T::deserialize(parser))
     })
 }
@@ -169,7 +169,7 @@ impl<'de, V: Visitor<'de>, const IS_SINGLE: bool> Visitor<'de> for Float<V, IS_S
             return self.0.visit_f64(number);
         }
         let unclear = || E::custom("two numbers differ only beyond a double's precision: write fewer digits");
-        let single = singles::round(number).ok_or_else(unclear)?;
+        let single = spellings::round(number).ok_or_else(unclear)?;
         if single.is_finite() { self.0.visit_f32(single) } else { Err(E::custom("number out of range")) }
     }
 
