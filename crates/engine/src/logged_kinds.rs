@@ -61,6 +61,14 @@ impl LoggedKinds {
         }
     }
 
+    /// Whether `builds` are the first to be logged after a release that [may have rewritten homes](Kind::may_have_rewritten_homes).
+    pub(crate) fn is_taken_over_with_rewritten_homes(&self, builds: &Rc<Builds>) -> bool {
+        let is_new = || builds.kinds.keys().any(|digest| !self.kinds.contains_key(digest));
+        !Rc::ptr_eq(&self.last_added, builds)
+            && is_new()
+            && Kind::may_have_rewritten_homes(&Vec::from_iter(self.kinds.values().filter_map(|json| parse(json))))
+    }
+
     /// It costs nothing to add the same again.
     pub(crate) fn add(&mut self, builds: &Rc<Builds>, log: &mut Log) {
         if Rc::ptr_eq(&std::mem::replace(&mut self.last_added, builds.clone()), builds) {

@@ -237,7 +237,8 @@ async fn load(
     }
     let mut kinds = kinds.clone();
     // The first release recorded no homes.
-    let hides_records = (!is_whole_world && homes::yield_to(&remembered, &mut kinds)) || header.layout == FIRST_LAYOUT;
+    let hides_homes = header.layout == FIRST_LAYOUT || loom_protocol::schema::Kind::may_have_rewritten_homes(&kinds);
+    let hides_records = (!is_whole_world && homes::yield_to(&remembered, &mut kinds)) || hides_homes;
     let load = async {
         if is_whole_world {
             founding::close(operator, &loader.session, &loader.restore).await?;

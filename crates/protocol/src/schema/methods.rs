@@ -77,6 +77,13 @@ impl Kind {
         self.methods.is_empty() && self.audiences.is_empty() && !self.owns.is_empty()
     }
 
+    /// Whether these are all records of release 0.1.0, and one has an event whose home is a member of its arguments. A
+    /// `deserialize_with` may have made another address of that, and the call's retry record is then where no later build looks.
+    pub fn may_have_rewritten_homes<'a>(kinds: impl IntoIterator<Item = &'a Self> + Clone) -> bool {
+        let has_home_in_member = |kind: &Self| kind.methods.values().any(|method| !method.home_keys.is_empty());
+        kinds.clone().into_iter().all(|kind| !kind.is_exact) && kinds.into_iter().any(has_home_in_member)
+    }
+
     /// The key under which every call of `event` has its home. None if it has no home, or one that only the code of a build of an
     /// earlier release could work out.
     pub fn home_key(&self, event: &str) -> Option<&str> {

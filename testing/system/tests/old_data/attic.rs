@@ -10,10 +10,15 @@ fn assert_all_is_there(cluster: &LocalCluster, answers: &[Value]) {
     others.into_iter().for_each(|answer| assert_retry_gets_first_reply(cluster, answer));
     // Only the old build could tell where their records are. They are neither denied nor applied again.
     assert_eq!(deposits.len(), 2);
+    let deposits_at = &deposits[0]["call"]["at"];
     for deposit in deposits {
         let reply = ask(cluster, "/v1/call", Some(&deposit["call"]));
         assert_eq!(reply["error"]["code"], "expired", "{reply}");
     }
+    // Nor is any other call of that time that has no record where this build looks, since its home may have been rewritten.
+    let unrecorded = json!({"client": "other", "seq": 1, "at": deposits_at, "to": "/", "event": "count"});
+    let reply = ask(cluster, "/v1/call", Some(&unrecorded));
+    assert_eq!(reply["error"]["code"], "expired", "{reply}");
     assert_eq!(call(cluster, "/", "count", json!({}))["ok"], json!([2, [5, 7]]));
 
     let fill = answers.iter().find(|answer| answer["call"]["event"] == "fill").unwrap();
