@@ -8,7 +8,7 @@
 
 **Cause.** Only the typed reference and the dispatcher set a savepoint. The author's method stayed a plain Rust method, so `self.order(..)` passed both.
 
-**Fix.** `#[loom::events]` moves the body of each marked method that returns something to a hidden method, which Loom's own paths call as before. A method with the author's name takes its place, and sets the savepoint (`crates/macros/src/own_call.rs`). It takes the scope from its `Cx`, or else from the context's first field. A method that has neither can change nothing.
+**Fix.** `#[loom::events]` moves the body of each marked method that returns something, or is read-only, to a hidden method, which Loom's own paths call as before. A method with the author's name takes its place, and sets the savepoint (`crates/macros/src/own_call.rs`). It takes the scope from its `Cx`, or else from the context's first field. A method that has neither can change nothing.
 
 Three other ways were weighed. A savepoint in the body itself would be paid by every event, and twice by every owner's call. A hidden field for the scope would break `let Self { a, b } = self` and unit structs. To refuse the call would refuse the guide's own style.
 

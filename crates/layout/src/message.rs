@@ -594,6 +594,17 @@ pub struct DiskUse {
     pub needs_deletion: bool,
 }
 
+/// Whether a part of an event may change anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Writing {
+    #[default]
+    Allowed,
+    /// The whole event only reads, so it may read a snapshot.
+    Never,
+    /// It is within a read-only method of an event that may write elsewhere.
+    NotHere,
+}
+
 /// See [`BetweenShards::Prepare`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
@@ -605,7 +616,7 @@ pub struct Prepare {
     pub longest_step: Duration,
     /// How long from now on the event may wait behind others before it is declined. None if it can't be declined.
     pub patience: Option<Duration>,
-    pub read_only: bool,
+    pub writing: Writing,
     pub event: EventFacts,
     pub to: Path,
     pub method: CompactString,

@@ -60,7 +60,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | on a method | meaning |
 /// | --- | --- |
 /// | `#[event]` | Clients, owners, follow-ups and timers may call it. |
-/// | `#[event(read_only)]` | It fails if it writes. |
+/// | `#[event(read_only)]` | It fails if it writes, whoever has called it. |
 /// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
 /// | `#[event(guard = RULE)]` | Like `allow`, but `RULE` runs at the start of the event, and also sees `self`. If there are several, all must hold. |
 /// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |

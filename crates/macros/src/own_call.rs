@@ -1,7 +1,7 @@
 //! What a context's own methods call when they name a marked one.
 //!
-//! Loom undoes a method that returns an error, but it does not see a call such as `self.order(..)`. So the author's body moves to a hidden
-//! method, which Loom calls as before, and one with the author's name takes its place.
+//! Loom undoes a method that returns an error, and keeps a read-only one from writing. But it does not see a call such as `self.order(..)`.
+//! So the author's body moves to a hidden method, which Loom calls, and one with the author's name takes its place.
 
 use proc_macro2::TokenStream;
 use quote::{format_ident, quote, quote_spanned};
@@ -17,7 +17,12 @@ const SHARED: [&str; 5] = ["allow", "cfg", "deprecated", "doc", "must_use"];
 /// Renames `function`, and returns the method that stands in for it. None if a plain call does all that its mark promises.
 pub(crate) fn stand_in(function: &mut ImplItemFn, method: &mut Method) -> Option<ImplItemFn> {
     let mut signature = function.sig.clone();
-    let ReturnType::Type(_, returns) = &function.sig.output else { return None };
+    let call = match &function.sig.output {
+        // It has nothing to undo.
+        _ if method.is_read_only() => quote!(::loom::generated::read_own),
+        ReturnType::Type(_, ty) => quote_spanned!(ty.span()=> ::loom::generated::Returns::<#ty>::call_own),
+        ReturnType::Default => return None,
+    };
     let values = Vec::from_iter(signature.inputs.iter_mut().enumerate().map(name_plainly));
     // Without either, it has nothing to change.
     let scope = match (method.place_of_cx(), signature.receiver()) {
@@ -32,7 +37,6 @@ pub(crate) fn stand_in(function: &mut ImplItemFn, method: &mut Method) -> Option
         (None, None) => return None,
     };
     let body = format_ident!("__plain_{}", method.ident.unraw(), span = method.ident.span());
-    let call = quote_spanned!(returns.span()=> ::loom::generated::Returns::<#returns>::call_own);
     let shared = function.attrs.iter().filter(|attribute| SHARED.iter().any(|name| attribute.path().is_ident(name)));
     let visibility = &function.vis;
     signature.constness = None;

@@ -146,13 +146,13 @@ impl Executor {
             return;
         }
         let Prepare {
-            read_only, earlier, draws, place, spent_before, wants_provisional, event, to, method, args, ..
+            writing, earlier, draws, place, spent_before, wants_provisional, event, to, method, args, ..
         } = prepare;
         let is_picked = parts.heat.picks(core.random.next_u64());
         let origin = Origin::Branch(BranchOrigin {
             from,
             call,
-            read_only,
+            writing,
             earlier,
             draws,
             place,

@@ -11,7 +11,7 @@ use crate::core::Core;
 use crate::handler_probe::Quarantine;
 use crate::job::{CallKey, Digest, Job, Obstacle, Prelude};
 use crate::lent::Lent;
-use crate::message::{Mode, PrepareResult, Returned, Spent};
+use crate::message::{Mode, PrepareResult, Returned, Spent, Writing};
 use crate::parts::Parts;
 use crate::state::{Blocker, Holder, Stops};
 
@@ -47,7 +47,7 @@ impl Executor {
                 to,
                 method: "".into(),
                 args: Vec::new(),
-                read_only: true,
+                writing: Writing::Never,
                 follows,
                 place: None,
                 replay: None,

@@ -137,7 +137,10 @@ impl Executor {
     #[cfg(feature = "planted")]
     pub(super) fn is_answered_early(&self) -> bool {
         let footprint = &self.runner.footprint;
-        crate::planted::answers_early(footprint.read_only && footprint.used.len() == 0, footprint.is_query)
+        crate::planted::answers_early(
+            footprint.writing == crate::message::Writing::Never && footprint.used.len() == 0,
+            footprint.is_query,
+        )
     }
 
     pub(super) fn note_failure(&mut self, core: &mut Core, job: &Job, why: &Rejection) {

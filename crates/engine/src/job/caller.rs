@@ -197,7 +197,7 @@ impl Job {
             timeouts: self.history.timeouts,
             longest_step: self.history.run_times.longest_step(),
             patience: (self.due != Moment::NEVER).then(|| self.due - core.now.moment),
-            read_only: call.key.read_only,
+            writing: call.key.writing,
             event: EventFacts { replay: call.key.replay.clone(), ..event },
             to: call.key.to.clone(),
             method: call.key.method.clone(),

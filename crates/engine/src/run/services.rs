@@ -6,7 +6,7 @@ use super::{Interrupt, Scope};
 use crate::background::follow_up_of_fact;
 use crate::fact::{self, FactRecord};
 use crate::limits;
-use crate::message::Failure;
+use crate::message::{Failure, Writing};
 use crate::records::FollowUp;
 use crate::state::Usage;
 use crate::state::layout::{self, TIMER, join};
@@ -21,7 +21,7 @@ impl Scope {
     /// Like [`Self::begin_query`], for an address where no context need exist yet.
     pub fn begin_query_of_address(&self) {
         let (is_query, mut run) = (self.is_clients_call(), self.run());
-        (run.footprint.is_query, run.footprint.read_only) = (is_query, true);
+        (run.footprint.is_query, run.footprint.writing) = (is_query, Writing::Never);
     }
 
     /// Adds MessagePack to the feed with this name, if the event commits. While the shard has no room for that feed, the event waits,

@@ -7,7 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use super::{Interrupt, Run, Scope, steps_for};
 use crate::limits;
-use crate::message::Failure;
+use crate::message::{Failure, Writing};
 use crate::state::layout::{RECORD_POINTER, STATE};
 use crate::state::{Slot, Usage};
 
@@ -26,16 +26,16 @@ impl Scope {
     /// first starts over as one that takes locks, since a snapshot could not hold the writes.
     pub fn upgrade(&self, body: impl FnOnce()) {
         let (mut run, slot) = self.own_page();
-        if run.footprint.read_only && !run.job.facts.upgrades {
+        if run.footprint.writing == Writing::Never && !run.job.facts.upgrades {
             run.interrupt(Interrupt::Failed(Failure::Outdated));
         }
-        let before = (run.footprint.read_only, run.is_quiet, run.conversion);
+        let before = (run.footprint.writing, run.is_quiet, run.conversion);
         let bytes = run.state.pages[slot].cells.bytes_before(RECORD_POINTER);
         if bytes >= limits::LARGE_UPGRADE_BYTES {
             run.access(slot, STATE, Usage::WriteAll);
             (run.is_quiet, run.conversion) = (false, Some(Conversion { slot, steps_left: bytes }));
         }
-        run.footprint.read_only = false;
+        run.footprint.writing = Writing::Allowed;
         drop(run);
         let result = catch_unwind(AssertUnwindSafe(|| {
             let was_empty_root = self.is_empty_root();
@@ -46,7 +46,7 @@ impl Scope {
         }));
         {
             let run = &mut *self.run();
-            (run.footprint.read_only, run.is_quiet, run.conversion) = before;
+            (run.footprint.writing, run.is_quiet, run.conversion) = before;
         }
         result.unwrap_or_else(|unwinding| resume_unwind(unwinding));
     }

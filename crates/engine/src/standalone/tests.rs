@@ -23,7 +23,7 @@ use loom_protocol::{CallError, Role, Stamp};
 
 use super::*;
 use crate::intake::Intake;
-use crate::message::{Allowance, Allowances, Sender, SendingNumber};
+use crate::message::{Allowance, Allowances, Sender, SendingNumber, Writing};
 use crate::state::layout::{self, EXISTS};
 use crate::{
     AttemptId, BetweenShards, CallRef, Committed, Engine, EventFacts, Failure, FieldId, IntentId, JobId, Mode,
@@ -219,7 +219,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             timeouts: 0,
             longest_step: Duration::ZERO,
             patience: None,
-            read_only: false,
+            writing: Writing::Allowed,
             event: EventFacts {
                 caller: player(),
                 time_ms: 0,

@@ -36,6 +36,7 @@ mod placement;
 mod queries;
 mod randomness;
 mod ranges;
+mod read_only;
 mod recorded_forms;
 mod refusals;
 mod removed_methods;

@@ -119,7 +119,7 @@ pub(super) fn branch(
         timeouts: 0,
         longest_step: Duration::ZERO,
         patience: None,
-        read_only: mode != Mode::Locking,
+        writing: if mode == Mode::Locking { Writing::Allowed } else { Writing::Never },
         event: world.shards[0].engine.parts.core.new_facts(player(), None),
         to: to.clone(),
         method: method.into(),
