@@ -1,5 +1,11 @@
 //! The fields of a refusal that its client gets. Unless the author marks one, they tell nothing that the message does not.
 
+use std::borrow::Cow;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
+use std::num::{NonZero, Saturating, Wrapping};
+use std::rc::Rc;
+use std::sync::Arc;
+
 use loom_engine::limits::REJECTION_BYTES;
 use loom_protocol::{ARGUMENT_DEPTH, Encoding, Path, Payload, Rejection};
 use serde::Serialize;
@@ -53,6 +59,18 @@ macro_rules! display_whole {
     ($($ty:ty)*) => { $(impl DisplaysWhole for $ty {})* };
 }
 
-display_whole!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize f32 f64 bool char String Name Path);
+macro_rules! integers {
+    ($($ty:ty)*) => { display_whole!($($ty NonZero<$ty> Wrapping<$ty> Saturating<$ty>)*); };
+}
+
+integers!(u8 u16 u32 u64 u128 usize i8 i16 i32 i64 i128 isize);
+display_whole!(f32 f64 serde_json::Number bool char str String Cow<'_, str> Name Path IpAddr Ipv4Addr Ipv6Addr SocketAddrV4);
+#[cfg(feature = "rust_decimal")]
+display_whole!(rust_decimal::Decimal);
+#[cfg(feature = "uuid")]
+display_whole!(uuid::Uuid);
+impl<T: DisplaysWhole + ?Sized> DisplaysWhole for Box<T> {}
+impl<T: DisplaysWhole + ?Sized> DisplaysWhole for Rc<T> {}
+impl<T: DisplaysWhole + ?Sized> DisplaysWhole for Arc<T> {}
 impl<const MAX: usize> DisplaysWhole for Text<MAX> {}
 impl<C> DisplaysWhole for Address<C> {}

@@ -399,11 +399,11 @@ impl Build {
 impl Application for Build {
     fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
         match event.strip_prefix(Mode::OWNER_PREFIX) {
-            _ if *caller == tester() => Ok(None),
+            // The tester may also call what is no event.
+            Some(event) if *caller == tester() => Ok(self.current().admit(caller, to, event, args).unwrap_or(None)),
+            None if *caller == tester() => Ok(None),
             // A player's typed call is admitted as the event that it is, and answered as an owner's, with its own types.
-            Some(event) if args.encoding == Encoding::Binary => {
-                self.current().admit(caller, to, event, args).map(|_| None)
-            }
+            Some(event) if args.encoding == Encoding::Binary => self.current().admit(caller, to, event, args),
             _ => self.current().admit(caller, to, event, args),
         }
     }

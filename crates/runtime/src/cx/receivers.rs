@@ -1,5 +1,7 @@
 //! Outputs for chosen players.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
 use loom_engine::{FieldId, Group, GroupsOfCell, Scope};
 use loom_protocol::receivers::Receivers;
 
@@ -50,7 +52,9 @@ impl<T: Data> Outputs<T> {
 fn members(scope: &Scope, (field, groups_of): &(FieldId, GroupsOfCell), group: &Group) -> Vec<Name> {
     let (declared, mut is_readable) = (scope.declared_in(*field), true);
     let names = scope.collect(*field, |name, seat| {
-        let groups = groups_of(Some(seat), &|members| declared.lacks(members).is_none());
+        let ask = || groups_of(Some(seat), &|members| declared.lacks(members).is_none());
+        // As in a mirror, a seat whose function panics is in no group. That function has no scope, so it can't be suspended.
+        let groups = catch_unwind(AssertUnwindSafe(ask)).unwrap_or(Some(Vec::new()));
         is_readable &= groups.is_some();
         groups?.contains(group).then(|| str::from_utf8(name).ok()?.parse().ok())?
     });

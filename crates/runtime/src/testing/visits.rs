@@ -35,9 +35,12 @@ impl<R: Root> Sandbox<R> {
         Ok(OpenVisit { id, sandbox: self, caller: player(subject), context: parse(context) })
     }
 
-    /// Those of the [outputs](Self::outputs) that the player `subject` would get.
+    /// Those of the [outputs](Self::outputs) that the player `subject` would get. One who [may not subscribe](Self::may_subscribe) gets none.
     #[track_caller]
     pub fn outputs_as(&self, subject: &str, context: &str) -> Vec<Value> {
+        if !self.may_subscribe(subject, context) {
+            return Vec::new();
+        }
         self.outputs_for(Some(&name_of_subject(subject)), context)
     }
 

@@ -23,6 +23,14 @@ impl Town {
     fn hire(&self, name: Name) {
         self.criers.create(&name);
     }
+
+    #[event(home = crier, allow = true)]
+    fn prompt(cx: &Cx<Self>, crier: Address<Crier>, is_later: bool) -> bool {
+        if is_later {
+            cx.send(&crier).cry(1);
+        }
+        cx.owned(&crier).is_some()
+    }
 }
 
 #[loom::events]
@@ -79,5 +87,30 @@ fn a_context_is_called_by_its_name_and_answers_in_a_clients_json() {
         assert_eq!(town.call("crier:ada", "cry", json!({"number": 7})), Ok(json!({"7": "Infinity"})));
         assert_eq!(town.call("crier:bob", "cry", json!({"number": 7})).unwrap_err().code, "no_such_context");
         assert_eq!(town.call_as("eve", "crier:ada", "look", json!({})).unwrap_err().code, "forbidden");
+    }
+}
+
+#[test]
+fn a_typed_call_runs_at_its_home() {
+    for town in towns() {
+        let (bob, ada) = (town.as_player("bob"), || ADA.parse().unwrap());
+        let by_json = town.call_as("bob", "/", "prompt", json!({"crier": ADA, "is_later": true})).unwrap_err();
+        assert_eq!(bob.root().prompt(ada(), true), Err(by_json));
+        assert_eq!(bob.root().prompt(ada(), false), Ok(true));
+        assert!(town.root().prompt(ada(), false));
+    }
+}
+
+#[test]
+#[should_panic = "an event that names another home can't use its own context's state"]
+fn so_does_the_testers() {
+    towns().next().unwrap().root().prompt(ADA.parse().unwrap(), true);
+}
+
+#[test]
+fn a_player_who_may_not_subscribe_gets_no_outputs() {
+    for town in towns() {
+        town.at::<Crier>(ADA).cry(1);
+        assert_eq!((town.outputs(ADA).len(), town.outputs_as("bob", ADA).len()), (1, 0));
     }
 }

@@ -267,3 +267,27 @@ fn a_function_of_groups_is_asked_for_each_child_and_so_are_its_own_groups() {
     assert_eq!(seat("gil", &["master", "cellar"]), json!({"traps": {"pit": {}}, "packs": {"ada": pack, "bob": pack}}));
     assert_eq!(seat("gil", &["attic"]), json!({"traps": {}, "packs": {}}));
 }
+
+#[loom::context(subscribe = true)]
+struct Hall {
+    #[viewers(|table_of: &u32| [Group::of(12 / table_of)])]
+    seats: Map<Name, u32>,
+    served: Outputs<()>,
+}
+
+#[loom::events]
+impl Hall {
+    #[event]
+    fn serve(&self, cx: &Cx<Self>) {
+        self.seats.insert(&name("ada"), 0);
+        self.seats.insert(&name("bob"), 4);
+        self.served.emit_to_group(cx, &Group::of(3), ());
+    }
+}
+
+#[test]
+fn a_seat_whose_function_panics_is_in_no_group() {
+    let hall = Sandbox::<Hall>::new();
+    hall.root().serve();
+    assert_eq!(["ada", "bob"].map(|guest| hall.outputs_as(guest, "/").len()), [0, 1]);
+}

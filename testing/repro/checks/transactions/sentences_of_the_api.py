@@ -5,7 +5,6 @@ import subprocess
 import time
 
 import lab
-import marks
 from lab import Cluster, Socket, check, is_ok, now_ms, outcome, require
 
 TOWN, SHOP = "/town:port", "/town:port/shop:chandler"
@@ -27,7 +26,6 @@ def in_sandbox():
 
 
 @check
-@marks.open_bug("author-7")
 def read_only_method_never_writes(control):
     """A shop's `look` is `#[event(read_only)]`, of which the macro's table says: "It fails if it writes." It adds to a
     counter. A client calls it, and so do a follow-up, a timer and the shop's owner. The counter must stay 0. The
@@ -65,7 +63,6 @@ def visits_of_a_name_come_oldest_first(control):
 
 
 @check
-@marks.open_bug("author-8")
 def sandbox_runs_a_players_event_at_its_home(control):
     """`as_player` is "the world as the player meets it", and in a sandbox "a test meets all that a cluster does to a
     handler". The manual's `sign_up`, which has a `home`, also sends the new account a follow-up. A sandbox and a
@@ -77,7 +74,6 @@ def sandbox_runs_a_players_event_at_its_home(control):
 
 
 @check
-@marks.open_bug("author-9")
 def sandbox_gives_a_player_only_outputs_that_he_may_get(control):
     """`outputs_as` gives "those of the outputs that the player would get". A shop has no `subscribe` rule, and emits
     one output. A player must get the same of it from a sandbox as from a cluster. The control is a town, to which every
@@ -93,7 +89,6 @@ def sandbox_gives_a_player_only_outputs_that_he_may_get(control):
 
 
 @check
-@marks.open_bug("author-10")
 def seat_whose_function_panics_is_only_hidden(control):
     """Of the functions of `#[viewers]`, "one that panics hides its entry". Ada has a good seat, and Bob one for which
     the function divides by zero. An event that emits to Ada's group must still commit. In the control Bob's seat is
@@ -106,7 +101,6 @@ def seat_whose_function_panics_is_only_hidden(control):
 
 
 @check
-@marks.open_bug("author-11")
 def refusal_gives_each_quoted_number_and_text(control):
     """A client "gets each number, text or address that the message quotes in full". A refusal quotes a `NonZeroU32` and
     a `Box<str>`, which the table of values lists as a number and as text. In the control they are a `u32` and a
