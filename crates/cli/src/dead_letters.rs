@@ -1,9 +1,8 @@
 //! `dead-letters`: the follow-ups that were rejected, and that no handler took back.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
 use serde_json::{Value, json};
@@ -11,8 +10,6 @@ use serde_json::{Value, json};
 use crate::connection::Connection;
 use crate::listing::{Listing, change, report};
 use crate::screen::{Column, Form, Screen, text};
-
-const OUTLASTS_FAILOVER: Duration = Duration::from_secs(30);
 
 const LISTING: Listing = Listing {
     endpoint: "dead-letters",
@@ -164,17 +161,6 @@ fn report_left(screen: Screen, found: usize, left: &Left) -> Result<()> {
         said += &format!(" Left, since {reason}: {count}. {advice}");
     }
     screen.show(&answer, |_| said.clone())
-}
-
-/// The addresses in a subtree at which dead letters are kept.
-pub(crate) async fn senders(operator: &Operator, subtree: &Path) -> Result<Vec<Path>> {
-    let (mut senders, start) = (BTreeSet::new(), Instant::now());
-    let mut note = |letter: &Value| senders.extend(letter["sender"].as_str().map(String::from));
-    while let Err(error) = LISTING.visit(operator, subtree, None, usize::MAX, &mut note).await {
-        ensure!(start.elapsed() < OUTLASTS_FAILOVER, error);
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
-    senders.iter().map(|sender| Ok(sender.parse()?)).collect()
 }
 
 impl Choice {

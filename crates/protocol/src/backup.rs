@@ -57,6 +57,9 @@ pub const IMPORT_IN_PLACE: &str = "loom.restore.import_in_place";
 pub const IMPORT_COPY_IN_PLACE: &str = "loom.restore.import_in_place.copy";
 /// Like that, but loads nothing. It marks what a run that did not know of being in place has loaded at the parts' addresses.
 pub const MARK_IN_PLACE: &str = "loom.restore.mark_in_place";
+/// Sent with a [`Sweep`] to any path of an extent, visits some of the addresses that its shard has there, and gives [`Swept`].
+/// Rejects with [`UNSETTLED`] while a deleted context's address has follow-ups to deliver.
+pub const SWEEP: &str = "loom.restore.sweep";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`ADOPT`], for an owner with a unique name, which only [`EnlistStep::Create`] creates. Rejects with `no_such_context` if it is missing.
@@ -94,6 +97,16 @@ pub const LEASE_MS: u64 = 20_000;
 /// The error of a [`Read`] at a replica that does not have the snapshot.
 pub const SNAPSHOT_LOST: &str = "snapshot_lost";
 
+/// The [`Stamp::shard`] of a rescue, which no shard has cut.
+pub const NO_CUT: u64 = 0;
+
+/// Whether all that has happened since a backup, in its cluster and its extent, has a higher clock than its stamp.
+///
+/// A cut raises its shards' clocks. A rescue has the highest clock of any shard, and the others go on from their own.
+pub fn precedes_all_since(stamp: Stamp) -> bool {
+    stamp.shard != NO_CUT
+}
+
 /// A snapshot that has been cut.
 ///
 /// ```
@@ -126,7 +139,7 @@ pub struct Opened {
 /// use loom_protocol::backup::{Keep, Opened};
 ///
 /// fn closing(opened: Opened) -> Keep {
-///     Keep { snapshot: opened.snapshot, shards: Vec::new() }
+///     Keep { snapshot: opened.snapshot, shards: Vec::new(), layout: opened.layout }
 /// }
 /// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,6 +148,10 @@ pub struct Keep {
     pub snapshot: String,
     /// The shards whose replicas are to go on keeping it. All others let go of it.
     pub shards: Vec<u64>,
+    /// The layout of the backups that the command writes. A node keeps a snapshot only for its own, since the command of
+    /// another release would leave out what that release's backups lack.
+    #[serde(default)]
+    pub layout: u32,
 }
 
 /// Where a snapshot can be read.
@@ -288,6 +305,41 @@ pub struct Import {
     /// The same for all parts of a restore.
     #[serde(default)]
     pub restore: Restore,
+}
+
+/// Asks for a visit to the addresses that a deletion has left, whether or not the backup has them.
+///
+/// ```
+/// use loom_protocol::backup::{Import, Sweep};
+///
+/// fn first_check(import: Import) -> Sweep {
+///     Sweep { import, marks_as: None, after: None }
+/// }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sweep {
+    /// That of the restore, without parts.
+    pub import: Import,
+    /// [`IMPORT_IN_PLACE`] or [`IMPORT_COPY_IN_PLACE`], to mark the dead letters and tasks whose making that undoes. Otherwise
+    /// nothing is changed.
+    pub marks_as: Option<String>,
+    /// The previous [`Swept::next`], or nothing at first.
+    pub after: Option<ByteBuf>,
+}
+
+/// What a [`SWEEP`] has left to do.
+///
+/// ```
+/// # fn example(swept: loom_protocol::backup::Swept) {
+/// println!("{} subtrees are on other shards.", swept.elsewhere.len());
+/// # }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Swept {
+    /// Where to go on at the same path, unless this was the end.
+    pub next: Option<ByteBuf>,
+    /// The subtrees beneath it that live on other shards now. Each needs a sweep of its own.
+    pub elsewhere: Vec<Path>,
 }
 
 /// The paths that a backup covers.

@@ -30,7 +30,7 @@ use loom_engine::stored::{Damaged, Kind as Effect};
 use loom_engine::stored::{LAYOUT, expiry_part, read_retired};
 use loom_layout::layout::{CHILD, STATE, join};
 use loom_pages::{Cells, Write};
-use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
+use loom_protocol::backup::{DIRECTORY_KIND, Extent, NO_CUT, Part};
 use loom_protocol::schema::Kind;
 use loom_protocol::{Path, Stamp};
 use loom_units::{Commit, ShardId};
@@ -109,7 +109,15 @@ impl<'a> Rescue<'a> {
         intents::resolve(&tables, &retired, &mut world, &mut clock, &mut findings);
         let left_out = tree::mend(&mut world, &kinds, &mut findings)?;
         let expiries = tables.values().filter_map(|it| expiry_part(&it.expiry, &it.floors, &Path::root())).collect();
-        Ok(Self { stamp: Stamp { clock: clock + 1, shard: 0 }, kinds, findings, retired, world, left_out, expiries })
+        Ok(Self {
+            stamp: Stamp { clock: clock + 1, shard: NO_CUT },
+            kinds,
+            findings,
+            retired,
+            world,
+            left_out,
+            expiries,
+        })
     }
 
     /// The outermost subtrees that are taken from this shard.

@@ -22,7 +22,15 @@ pub(super) async fn claim(session: &Session, source: &Source, replaced: Option<S
         if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
             if undoes_deletion {
                 // The source of the subtree around it stands for it too, or no other deletion could be undone.
-                return release(session, &source.extent.root, replaced).await.map(|()| None);
+                release(session, &source.extent.root, replaced).await?;
+                let may_be_later = source.stamp != other.stamp && !backup::precedes_all_since(other.stamp);
+                return Ok(may_be_later.then(|| {
+                    format!(
+                        "{} was restored from a rescue, and no stamp tells whether this backup is older. If the old cluster \
+                         has run since the rescue, an event between the two may be lost or doubled.",
+                        other.extent.root
+                    )
+                }));
             }
             mixed.push(other);
         } else if other.stamp != source.stamp {
@@ -60,7 +68,7 @@ pub(super) async fn release(session: &Session, root: &Path, replaced: Option<Sou
     call::<IgnoredAny>(session, &Path::root(), backup::CLAIM, &claim).await.map(drop)
 }
 
-/// Whether `source` brings back from the same or an older backup what has been deleted within `other`, as a cluster's own backup may.
+/// Whether `source` seems to bring back from the same or an older backup what has been deleted within `other`, as a cluster's own backup may.
 fn undoes_deletion(source: &Source, other: &Source) -> bool {
     other.cluster == source.cluster && other.extent.contains(&source.extent.root) && source.stamp <= other.stamp
 }

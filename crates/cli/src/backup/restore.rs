@@ -12,8 +12,8 @@ use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Client, Encoding, Error, Operator, Path, Session};
 use loom_engine::Surroundings;
 use loom_protocol::backup::{
-    self, Check, Enlist, EnlistStep, Import, Part, Premises, Progress, Restore, Source, Stage, Step, Unfinished, Vet,
-    Vetted,
+    self, Check, Enlist, EnlistStep, Import, Part, Premises, Progress, Restore, Source, Stage, Step, Sweep, Swept,
+    Unfinished, Vet, Vetted,
 };
 use loom_protocol::schema::{Build, Kind, Remembered};
 use serde::de::IgnoredAny;
@@ -29,7 +29,6 @@ use super::side_by_side::{After, send_all};
 use super::spreading::{self, Room};
 use super::{bans, call, doubles, fit, founding, homes, issuers, mixing, old_nodes, once_settled, owners, summary};
 use crate::connection::Connection;
-use crate::dead_letters;
 use crate::screen::Screen;
 
 /// That of the first release's backups.
@@ -184,6 +183,7 @@ async fn load(
     let has_been_here = has_been_here || was_sure;
     let (is_in_place, mut premises) = (was_in_place || is_in_place || may_be_in_place, premises.unwrap_or_default());
     premises.has_been_here = Some(has_been_here);
+    // Against a rescue's stamp this proves nothing, so the claim asks.
     let is_no_older = |other: &Source| other.cluster == header.cluster && other.stamp >= header.stamp;
     premises.has_had_bans |= !is_copy || (!is_whole_world && earlier.iter().any(is_no_older));
     if !resumes {
@@ -253,8 +253,7 @@ async fn load(
             loader.mark_loaded(&findings).await?;
         }
         if is_in_place && (stage <= Stage::Loading || !was_in_place) {
-            let senders = dead_letters::senders(operator, &header.root).await?;
-            loader.doubt_later_dead_letters(&senders).await?;
+            loader.sweep(Some(loader.import_event())).await?;
         }
         if is_whole_world && stage <= Stage::Loading {
             loader.spread_world(operator, progress("Placing")).await?;
@@ -380,14 +379,17 @@ impl Loader<'_> {
         }
     }
 
-    async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
-        let import = self.import_of(parts);
-        let event = match (self.is_in_place, self.is_copy) {
+    fn import_event(&self) -> &'static str {
+        match (self.is_in_place, self.is_copy) {
             (false, _) => backup::IMPORT,
             (true, false) => backup::IMPORT_IN_PLACE,
             (true, true) => backup::IMPORT_COPY_IN_PLACE,
-        };
-        call(session, &import.parts[0].context, event, &import).await
+        }
+    }
+
+    async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
+        let import = self.import_of(parts);
+        call(session, &import.parts[0].context, self.import_event(), &import).await
     }
 
     /// Closes the addresses of all contexts before any is loaded, so that none seems missing. The root's keeps its owner out.
@@ -408,12 +410,19 @@ impl Loader<'_> {
         spreading::carry_out(operator, &moves).await
     }
 
-    /// An import marks the dead letters that were sent since the backup. Their senders' addresses need not be in the backup.
-    async fn doubt_later_dead_letters(&self, senders: &[Path]) -> Result<()> {
-        let mark = async |session: &Session, paths: Vec<Path>| {
-            self.import(session, paths.into_iter().map(empty_part).collect()).await
-        };
-        self.send_paths(senders.chunks(1), mark).await
+    /// Visits all addresses of the subtree, also those that the backup lacks. See [`Sweep::marks_as`].
+    async fn sweep(&self, marks_as: Option<&str>) -> Result<()> {
+        let mut sweep = Sweep { import: self.import_of(Vec::new()), marks_as: marks_as.map(Into::into), after: None };
+        let (mut tops, mut known) = (vec![self.header.root.clone()], BTreeSet::new());
+        while let Some(top) = tops.last() {
+            let Swept { next, elsewhere } =
+                once_settled(async || call(&self.session, top, backup::SWEEP, &sweep).await).await?;
+            tops.pop_if(|_| next.is_none());
+            sweep.after = next;
+            // A move between two events may have taken any of them away, or brought it here.
+            tops.splice(..0, elsewhere.into_iter().filter(|path| known.insert(path.clone())));
+        }
+        Ok(())
     }
 
     async fn mark_loaded(&self, findings: &Findings) -> Result<()> {
@@ -511,6 +520,9 @@ impl Loader<'_> {
             Ok(vetted.elsewhere)
         };
         self.send_chunks(chunks, vet).await?;
+        if !self.resumes && !extent.root.is_root() {
+            self.sweep(None).await?;
+        }
         findings.forwarding = forwarding.into_inner();
         findings.findable.extend(self.owners().filter(needs_listing));
         for owner in self.owners().filter(needs_name) {

@@ -201,7 +201,11 @@ impl Reader<'_> {
     }
 
     fn keep(&mut self, pause: Duration) -> impl Future<Output = (usize, Result<Kept>)> + use<> {
-        let keep = Keep { snapshot: self.opened.snapshot.clone(), shards: self.shares.keys().copied().collect() };
+        let keep = Keep {
+            snapshot: self.opened.snapshot.clone(),
+            shards: self.shares.keys().copied().collect(),
+            layout: loom_engine::BACKUP_LAYOUT,
+        };
         let (place, operator) = self.next_operator();
         let ask = async move {
             sleep(pause).await;

@@ -17,6 +17,7 @@ mod in_place;
 mod inn;
 mod insight;
 mod late_changes;
+mod leftovers;
 mod manor;
 mod mint;
 mod nested_pieces;
@@ -157,6 +158,11 @@ fn main() -> ExitCode {
         repeats::a_fact_is_recorded_again_only_if_the_operator_insists,
         repeats::the_end_of_a_visit_is_held_on_other_shards_too,
         repeats::a_fork_has_seen_what_its_original_did,
+        leftovers::a_follow_up_from_an_address_that_the_backup_lacks_holds_the_restore_up,
+        leftovers::a_task_of_a_deleted_context_does_not_pay_the_outside_again,
+        leftovers::a_task_whose_start_is_undone_runs_only_if_the_operator_insists,
+        leftovers::addresses_on_other_shards_and_beyond_one_event_are_marked,
+        leftovers::the_command_of_another_release_takes_no_backup,
         repeats::a_restore_is_resumed_in_place_though_its_note_does_not_say_so,
         reach::a_subtree_is_backed_up_while_the_root_is_down,
         reach::a_world_that_would_crowd_one_disk_is_spread_before_it_is_loaded,

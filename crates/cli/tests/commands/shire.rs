@@ -69,6 +69,16 @@ macro_rules! build {
                     self.wool.get()
                 }
 
+                #[internal]
+                fn bill(&self, cx: &Cx<Self>) {
+                    cx.start::<invoice>(1);
+                }
+
+                #[on_finished(invoice)]
+                fn billed(&self, cx: &Cx<Self>, _is_sent: bool) {
+                    cx.send(&inn()).earn(1);
+                }
+
                 /// Pays a farm after so many ms.
                 #[event]
                 fn tithe(&self, cx: &Cx<Self>, to: Address<Farm>, ms: u64) {
@@ -120,6 +130,13 @@ macro_rules! build {
                 #[event]
                 fn cull(&self) {
                     self.sheep.delete(&loom::name!("dolly"));
+                }
+
+                /// Leaves a task at Dolly's address, which pays the inn.
+                #[event]
+                fn bill_and_cull(&self) {
+                    self.sheep.get(&loom::name!("dolly")).unwrap().bill();
+                    self.cull();
                 }
 
                 #[event]

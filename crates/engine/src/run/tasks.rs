@@ -72,8 +72,8 @@ impl Scope {
         if let Some((key, _)) = remedies.iter().find(is_risky).filter(|_| !even_if_applied) {
             drop(run);
             let why = format!(
-                "the task {key} may have run under another key, since its event was restored from a backup. If you know that it \
-                 has not, retry it with --even-if-applied"
+                "the task {key} may have run under another key, since a restore has repeated or undone its event. If you know that \
+                 it is still to run, retry it with --even-if-applied"
             );
             self.abort(Rejection::new("bad_request", why));
         }

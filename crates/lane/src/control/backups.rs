@@ -10,7 +10,7 @@ use crate::Lane;
 use crate::hosted_shard::exports;
 
 impl Lane {
-    pub(super) fn keep_backup(&mut self, now: Moment, Keep { snapshot, shards }: &Keep) -> Vec<Row> {
+    pub(super) fn keep_backup(&mut self, now: Moment, Keep { snapshot, shards, .. }: &Keep) -> Vec<Row> {
         let mut rows = Vec::new();
         for (&shard, hosted) in &mut self.hosted {
             if !shards.contains(&shard.0) {

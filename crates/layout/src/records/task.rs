@@ -28,7 +28,7 @@ pub struct StoredTask<'a> {
     pub caller: Option<u64>,
     /// Set if its result may have been handled before a restore.
     pub replay: Option<Box<Replay>>,
-    /// The event that started it has run again, and may have started it before under another key.
+    /// A restore has undone the event that started it, or that has run again and may have started it before under another key.
     pub may_be_applied: bool,
     /// `since_ms` by the later clock, if the clocks disagreed.
     pub later_since_ms: Option<u64>,

@@ -558,3 +558,14 @@ fn a_restored_address_is_forgotten_with_its_context() {
     inn.wait(3600);
     assert!(inn.back_up("/").parts.iter().all(|part| part.context.as_str() != BX));
 }
+
+#[test]
+fn a_rescues_stamp_does_not_show_that_a_letter_is_older() {
+    let mut inn = Inn::new();
+    let backup = inn.back_up(A);
+    // That is the clock of another shard, which the sender's has not reached.
+    let rescue = Backup { stamp: Stamp { clock: backup.stamp.clock + (1 << 50), shard: backup::NO_CUT }, ..backup };
+    inn.call(A, "pay", json!({"way": [BX]}));
+    inn.bring_back(&rescue);
+    assert!(inn.coins(A) == 0 && inn.letter().is_undone);
+}

@@ -2,7 +2,6 @@
 
 import time
 
-import marks
 from lab import check, poll, require
 from support.record_world import PAY, coins, delete_and_restore, open_world, run
 from support.upgradable import Upgradable
@@ -18,7 +17,6 @@ def finish_tasks(world):
 
 
 @check
-@marks.open_bug("steward-9")
 def restored_orphan_pays_once(control):
     """docs/recovery.md, "In place": what the backup has pending is not done to the outside again.
 

@@ -64,7 +64,6 @@ def retry_meets_a_higher_revision(control):
 
 @check
 @marks.needs_old_programs
-@marks.open_bug("lead-2")
 def earlier_command_leaves_the_issuers_out(control):
     """K247, N428, P28. Ada's call is applied, and the `loom` of 7a0581c4 backs this build's cluster up, as a scheduled
     job does that nobody has updated. Either that or a restore into a cluster with another prefix must be refused, or

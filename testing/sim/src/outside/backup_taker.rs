@@ -110,7 +110,7 @@ impl BackupTaker {
         let dawdling = if self.random.below(8) == 0 { self.random.between(ms(1), ms(3000)) } else { Duration::ZERO };
         self.current = Some(Reading {
             backup: Backup { stamp, chunks: Vec::new() },
-            keep: Keep { snapshot, shards },
+            keep: Keep { snapshot, shards, layout: loom_engine::BACKUP_LAYOUT },
             from: None,
             kept: Kept::default(),
             found_at: cluster.time(),

@@ -12,7 +12,7 @@ use crate::replay::Replay;
 use crate::run::Run;
 use crate::state::layout::{
     CellKind, DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, MAY_BE_UNDONE,
-    REPEATED_UPGRADE, STILL_SENT, TASK, TIMER, UNDONE, VERSION_FIELD,
+    REPEATED_UPGRADE, STILL_SENT, TIMER, UNDONE, VERSION_FIELD,
 };
 use crate::state::manifest::version_in;
 use crate::state::{Kind, Slot};
@@ -31,6 +31,8 @@ pub(super) struct Undone {
     stopped_ms: Option<u64>,
     /// The clock of the backup's stamp.
     clock: u64,
+    /// See [`backup::precedes_all_since`].
+    precedes_all_since: bool,
     /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
     has_gone_on_elsewhere: bool,
 }
@@ -43,6 +45,7 @@ impl Undone {
             begun_ms: import.at,
             stopped_ms: import.stopped_at,
             clock: import.stamp.clock,
+            precedes_all_since: backup::precedes_all_since(import.stamp),
         }
     }
 
@@ -86,7 +89,7 @@ impl Run {
                 Some(Timer { replay: Replay::join(timer.replay, replay), ..timer }.to_cell())
             }
             CellKind::FollowUp => Some(page.damage.read::<Pending>(cell)?.undone(border, ended_ms).to_cell()),
-            CellKind::Task => {
+            CellKind::Task | CellKind::OrphanedTask => {
                 let orphan =
                     page.read::<StoredTask<'_>>(&TaskKey::of_cell(key)?.orphan_cell()).filter(|_| undone.is_in_place());
                 // One that the deletion has left had not ended, unless it had before an earlier restore.
@@ -104,7 +107,42 @@ impl Run {
                 letter.pending.ties.replay = Replay::join(letter.pending.ties.replay, Some(replay));
                 Some(letter.to_cell())
             }
-            _ => None,
+            // See `mark_upgrade`.
+            CellKind::RepeatedUpgrade => None,
+            // These hold no work. There is no wildcard, so that no new kind can be forgotten.
+            CellKind::Exists
+            | CellKind::Child
+            | CellKind::TimerCount
+            | CellKind::Journey
+            | CellKind::TaskCount
+            | CellKind::TaskShare
+            | CellKind::Order
+            | CellKind::ExpiredStretches
+            | CellKind::ShardFloors
+            | CellKind::ExpiredBefore
+            | CellKind::RecordPointer
+            | CellKind::Client
+            | CellKind::Sender
+            | CellKind::Outputs
+            | CellKind::DelayedOutput
+            | CellKind::FollowUpCount
+            | CellKind::Forwarding
+            | CellKind::Dormant
+            | CellKind::Staged
+            | CellKind::Restoring
+            | CellKind::Resumed
+            | CellKind::RestoredFrom
+            | CellKind::RestoredArrival
+            | CellKind::Incarnations
+            | CellKind::End
+            | CellKind::EarlierForwarding
+            | CellKind::DeadLetterTally
+            | CellKind::DeadLetterShare
+            | CellKind::Doubt
+            | CellKind::Succession
+            | CellKind::OrphanedTaskBytes
+            | CellKind::Pristine
+            | CellKind::Field => None,
         }
     }
 
@@ -143,14 +181,17 @@ impl Run {
             }
         }
         self.mark_undone_letters(slot, undone);
-        let cells = &self.state.pages[slot].cells;
-        let pending = [TIMER, TASK, FOLLOW_UP, DEAD_LETTER].into_iter().flat_map(|prefix| cells.scan(prefix));
-        let pending = Vec::from_iter(pending.map(|(key, cell)| (key.to_vec(), cell.to_vec())));
         // The event does not say whose backup it was.
         let undone = &Undone { border: undone.border.clone(), has_gone_on_elsewhere: true, ..*undone };
-        for (key, cell) in pending {
-            if let Some(marked) = self.marked(slot, &key, &cell, undone) {
-                self.write(slot, Kind::Put, &key, &marked);
+        let cells = self.state.pages[slot].cells.scan(&[]);
+        let marked = cells.filter_map(|(key, cell)| Some((key.to_vec(), self.marked(slot, key, cell, undone)?)));
+        for (key, cell) in Vec::from_iter(marked) {
+            match CellKind::of(&key) {
+                CellKind::OrphanedTask if let Some(task) = TaskKey::of_cell(&key) => {
+                    self.write_orphan(slot, task, Some(&cell));
+                }
+                CellKind::DeadLetter => self.write_dead_letter(slot, &key, Some(&cell)),
+                _ => self.write(slot, Kind::Put, &key, &cell),
             }
         }
         self.mark_upgrade(slot, undone);
@@ -220,8 +261,9 @@ impl Run {
             // One that has come through a restore may be of another history than the backup's, whatever its number.
             let is_repeat =
                 self.state.log.damage.read(cell).is_some_and(|it: StoredLetter| it.pending.ties.replay.is_some());
-            // Another cluster's clock does not tell. Those that its backup has are marked as repeats when they are loaded.
-            let is_lacking = is_later || (undone.has_gone_on_elsewhere && !is_repeat);
+            // Neither another cluster's clock nor a rescue's tells. Those that the file has are marked as repeats when they are loaded.
+            let stamp_tells = undone.precedes_all_since && !undone.has_gone_on_elsewhere;
+            let is_lacking = is_later || (!stamp_tells && !is_repeat);
             let doubt = doubt_about(key);
             let stands = cells.get(&doubt).is_some_and(|earlier| is_awake || earlier == UNDONE);
             let mark = if is_lacking && !is_awake { UNDONE } else { MAY_BE_UNDONE };

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use loom_cluster::{BanRecord, Place, Topic};
 use loom_engine::limits::PATH_BYTES;
-use loom_engine::{CostOrder, DeadLetterId, Remedy, Sought, TaskKey, TaskRef, TaskRemedy};
+use loom_engine::{BACKUP_LAYOUT, CostOrder, DeadLetterId, Remedy, Sought, TaskKey, TaskRef, TaskRemedy};
 use loom_gateway::network::control_message::Question;
 use loom_gateway::timing::WhyQuestion;
-use loom_protocol::backup::Read;
+use loom_protocol::backup::{Keep, Read};
 use loom_protocol::{Path, is_name};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -53,6 +53,17 @@ pub(super) enum Request {
     Query { question: Question, whole_cluster: bool },
 }
 
+/// Any command may let go of its snapshot.
+fn of_own_layout(keep: Keep) -> Result<Keep, ApiError> {
+    if keep.layout == BACKUP_LAYOUT || keep.shards.is_empty() {
+        return Ok(keep);
+    }
+    Err(ApiError::bad_request(format!(
+        "this `loom` is of another release, and may leave out some of what a backup of layout {BACKUP_LAYOUT} has; use that of \
+         the nodes' release"
+    )))
+}
+
 impl TryFrom<&OperatorRequest> for Request {
     type Error = ApiError;
 
@@ -77,7 +88,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "restoring") => {
                 Self::Consult(Wish::Change(Change::Restoring(arguments.flag("restoring")?), u64::MAX))
             }
-            (true, "backup/keep") => query(Question::KeepBackup(arguments.body()?)),
+            (true, "backup/keep") => query(Question::KeepBackup(of_own_layout(arguments.body()?)?)),
             (true, "backup/stored-schema") => Self::ConsultAt(Topic::Schemas, arguments.list("shards")?),
             (true, "backup/bans") => Self::ConsultAt(Topic::Bans, arguments.list("shards")?),
             (true, "backup/read") => Self::ReadBackup(arguments.body()?),
