@@ -26,6 +26,7 @@ WORKLOADS = {
     "fair": (6_400_000_000, 20, "--backups"),
     "arcade": (6_500_000_000, 20, "--backups"),
     "skirmish": (6_700_000_000, 20, ""),
+    "short-terms": (6_800_000_000, 16, "--backups"),
     "caravan": (7_000_000_000, 40, "--backups"),
     "strained": (9_000_000_000, 32, ""),
 }
