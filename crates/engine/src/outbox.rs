@@ -1,10 +1,13 @@
-//! The engine's outgoing messages. Those that tell of a batch's writes wait here until it has committed.
+//! The engine's outgoing messages. Those that tell of a batch's writes wait here until it has committed, and until the
+//! follow-ups that were sent before them are [bound](crate::binder).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use loom_pages::CutMark;
+use loom_protocol::Path;
 use loom_units::ShardId;
 
+use crate::message::binding::Binding;
 use crate::message::{Address, BetweenShards, GatewayId, Multicast, Outgoing, ReplyTo, Response, ToGateway};
 use crate::task::TaskTry;
 use crate::wait_log::{WaitLog, WaitReport};
@@ -28,6 +31,15 @@ pub(crate) struct Outbox {
     pub(crate) sealed_marks: Vec<CutMark>,
     /// For each batch that is sealed and not yet committed.
     for_sealed_batches: VecDeque<Vec<Outgoing>>,
+    /// How many messages the sealed batches have had so far, and the committed ones. That numbers them.
+    sealed_count: usize,
+    committed_count: usize,
+    /// For the clock of each open question, the number of the first message that waits for it.
+    holds: BTreeMap<u64, usize>,
+    /// The messages that wait only for those.
+    held: VecDeque<(usize, Outgoing)>,
+    /// The addresses that have changed hands while a question was open, each with the clock of that event.
+    held_news: BTreeMap<Path, u64>,
     spare: Vec<Vec<Outgoing>>,
     wait_reports: Vec<WaitReport>,
 }
@@ -110,6 +122,7 @@ impl Outbox {
         (self.holds_up_shard, self.is_commit_wanted) = (false, false);
         self.sealed_marks = std::mem::take(&mut self.open_marks);
         self.ready.append(&mut self.until_seal);
+        self.sealed_count += self.for_open_batch.len();
         let fresh = self.spare.pop().unwrap_or_default();
         self.for_sealed_batches.push_back(std::mem::replace(&mut self.for_open_batch, fresh));
     }
@@ -117,6 +130,14 @@ impl Outbox {
     /// The oldest sealed batch has committed.
     pub(crate) fn release(&mut self) {
         let mut messages = self.for_sealed_batches.pop_front().expect("only a sealed batch can commit");
+        let first = self.committed_count;
+        self.committed_count += messages.len();
+        if let Some(&from) = self.holds.values().next() {
+            let free = from.saturating_sub(first).min(messages.len());
+            for (number, message) in (first + free..).zip(messages.drain(free..)) {
+                if passes_holds(&message) { self.ready.push(message) } else { self.held.push_back((number, message)) }
+            }
+        }
         if self.ready.is_empty() {
             std::mem::swap(&mut self.ready, &mut messages);
         }
@@ -126,7 +147,38 @@ impl Outbox {
         }
     }
 
+    /// Whatever is sent after commit from now on also waits for the end of the question with this clock.
+    pub(crate) fn hold(&mut self, clock: u64) {
+        self.holds.insert(clock, self.sealed_count + self.for_open_batch.len());
+    }
+
+    pub(crate) fn end_hold(&mut self, clock: u64) {
+        self.holds.remove(&clock);
+        let (oldest, from) =
+            self.holds.first_key_value().map_or((u64::MAX, usize::MAX), |(&clock, &from)| (clock, from));
+        while let Some((_, message)) = self.held.pop_front_if(|(number, _)| *number < from) {
+            self.ready.push(message);
+        }
+        self.held_news.retain(|_, changed| *changed >= oldest);
+    }
+
+    /// An event that this shard has decided at `clock` has had an address change hands.
+    pub(crate) fn note_news_of(&mut self, address: &Path, clock: u64) {
+        if self.holds.keys().next().is_some_and(|&oldest| oldest <= clock) {
+            self.held_news.insert(address.clone(), clock);
+        }
+    }
+
+    pub(crate) fn holds_news_of(&self, address: &Path) -> bool {
+        self.held_news.contains_key(address)
+    }
+
     pub(crate) fn ready(&mut self) -> &mut Vec<Outgoing> {
         &mut self.ready
     }
+}
+
+/// Two shards that ask each other would otherwise both wait in vain.
+fn passes_holds(message: &Outgoing) -> bool {
+    matches!(message, Outgoing::Shard(_, BetweenShards::Binding(it)) if matches!(**it, Binding::Findings(..)))
 }

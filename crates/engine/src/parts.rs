@@ -5,6 +5,7 @@ use std::sync::Arc;
 use loom_units::Moment;
 
 use crate::background::Background;
+use crate::binder::Binder;
 use crate::core::Core;
 use crate::heat::Heat;
 use crate::migration::{IncomingMoves, OutgoingMoves};
@@ -20,6 +21,7 @@ pub(crate) struct Parts {
     pub(crate) snapshot_reads: SnapshotReads,
     pub(crate) incoming_moves: IncomingMoves,
     pub(crate) outgoing_moves: OutgoingMoves,
+    pub(crate) binder: Binder,
     pub(crate) heat: Heat,
 }
 
@@ -33,6 +35,7 @@ impl Parts {
             background: Background::load(&mut core)?,
             snapshot_reads: SnapshotReads::default(),
             outgoing_moves: OutgoingMoves::default(),
+            binder: Binder::default(),
             heat: Heat::new(application),
             core,
         })
@@ -59,6 +62,7 @@ impl Parts {
     pub(crate) fn is_settled(&self) -> bool {
         self.participant.is_empty()
             && self.coordinator.is_empty()
+            && self.binder.is_empty()
             && self.snapshot_reads.is_empty()
             && self.incoming_moves.is_empty()
             && self.outgoing_moves.is_empty()

@@ -1,11 +1,14 @@
 //! Which context is meant, of those that use one address one after another.
 //!
 //! Whatever outlasts an event and is for one context carries an [`Addressee`]. Loom's own work knows the context's id. A handler
-//! that sends a follow-up knows only an address, so that follow-up is for the context that had the address when it was sent.
+//! that sends a follow-up knows only an address, and the engine binds that to an id. A [`Postmark`] chooses a receiver only for the
+//! follow-ups that a release before format 11 has left.
 
 use loom_units::{ShardId, stable_hash};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::message::binding::Tenant;
 
 /// A follow-up that another shard has dated so little after a deletion may have been sent before it.
 pub const DOUBT_MS: u64 = 100;
@@ -37,6 +40,33 @@ pub enum Addressee {
     Vouched(Box<Postmark>, u64),
     /// Like [`Self::AsOf`], but the address may have forgotten that context, and can't tell whether it has. So it is for none there.
     Forgotten(Box<Postmark>),
+    /// The one that the address stood for at the sending, of which its shard has not told in time.
+    Unbound(Box<Unbound>),
+    /// The first to come to an address that was unused. Its incarnation has this number, or else the `era` of the sending must do.
+    First { incarnation: u64, era: Era },
+}
+
+/// A sending whose receiver is not known. It is for no context, unless its address has provably not changed hands since.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unbound {
+    pub place: Place,
+    /// This had begun before the sending.
+    pub era: Era,
+}
+
+/// A number that the root shard has given out. A higher one was given out later. Part of the stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
+/// What a shard knows of them. Part of the stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Eras {
+    /// The latest that it has heard of.
+    pub known: Era,
+    /// This began after each change of hands that its addresses have forgotten.
+    pub forgotten: Era,
+    /// This is above those of all follow-ups in the backups that it has loaded.
+    pub restored: Era,
 }
 
 impl Addressee {
@@ -51,12 +81,25 @@ impl Addressee {
     pub fn postmark(&self) -> Option<&Postmark> {
         match self {
             Self::AsOf(sent) | Self::Restored(sent, _) | Self::Vouched(sent, _) | Self::Forgotten(sent) => Some(sent),
-            Self::Whoever | Self::Context(_) => None,
+            Self::Whoever | Self::Context(_) | Self::Unbound(_) | Self::First { .. } => None,
+        }
+    }
+
+    /// Takes in whom the address of an [unbound](Self::Unbound) one stood for.
+    pub fn bind(&mut self, tenant: Tenant) {
+        match (&*self, tenant) {
+            (Self::Unbound(_), Tenant::Context(id)) => *self = Self::of(Some(id)),
+            (Self::Unbound(sent), Tenant::Next(incarnation)) => *self = Self::First { incarnation, era: sent.era },
+            _ => {}
         }
     }
 
     /// The same, once it has been [restored](Self::Restored). The first restore is the one that counts.
     pub fn restored_at(self, unix_ms: u64) -> Self {
+        // A backup does not count incarnations.
+        if let Self::First { era, .. } = self {
+            return Self::Unbound(Box::new(Unbound { era, ..Unbound::default() }));
+        }
         match self.postmark() {
             Some(sent) if !matches!(self, Self::Restored(..) | Self::Forgotten(_)) => {
                 Self::Restored(Box::new(sent.clone()), unix_ms)
@@ -88,7 +131,7 @@ pub struct Journey {
 }
 
 impl Journey {
-    /// A follow-up that comes from an alias is after no context in particular.
+    /// That of an alias which does not know the id of its context.
     pub const ANY: Self = Self { id: 0, leg: 0 };
 
     pub fn next_leg(self) -> Self {
@@ -218,6 +261,11 @@ impl Postmark {
 pub struct Place(SmallVec<[u32; 4]>);
 
 impl Place {
+    /// Stands for one of several steps that belong to no event.
+    pub fn numbered(number: usize) -> Self {
+        Self(SmallVec::from_slice(&[number as u32]))
+    }
+
     /// Goes to the start of the section `within`.
     #[inline(always)]
     pub fn reset(&mut self, within: Option<&Self>) {

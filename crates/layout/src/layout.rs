@@ -41,6 +41,8 @@ pub const LAST_OLD_CALL: &[u8] = b"last old call";
 pub const ISSUERS: &[u8] = b"issuers";
 /// Another: the number of the first incarnation at a path that has no count of its own, unless that is 0.
 pub const FIRST_INCARNATION: &[u8] = b"first incarnation";
+/// Another: its [`Eras`](crate::addressee::Eras), unless those are all 0.
+pub const ERAS: &[u8] = b"eras";
 /// The cell of a shard that has closed, and so takes no subtree again.
 pub const SHARD_CLOSED: &[u8] = b"closed";
 /// In the root shard: a cell for each shard that has retired, in the page that a hash of its id names.

@@ -3,6 +3,7 @@
 //! Any message may be lost, repeated or late. One that is sent *after commit* leaves only once everything that the
 //! engine had written by then has committed, which also proves that the engine still led its shard.
 
+pub mod binding;
 mod multicast;
 pub mod roll_call;
 pub mod shared_tables;
@@ -18,11 +19,12 @@ use loom_units::{LaneKey, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use self::binding::{Binding, Tenant};
 pub use self::multicast::{Multicast, Viewing};
 use self::roll_call::{Absentees, RollAnswer, RollCall};
 use self::shared_tables::Sharing;
 use self::view_stream::{ViewAsk, ViewFeed};
-use crate::addressee::{Addressee, Place};
+use crate::addressee::{Addressee, Eras, Place};
 use crate::expiry::{Expiry, Floor};
 use crate::lifetime::Dates;
 use crate::replay::Replay;
@@ -120,6 +122,8 @@ pub enum BetweenShards {
     FollowUpResponse(RequestId, Response),
     /// The sender of follow-ups has no more use for their retry records. It is sent after commit.
     Release(Box<Release>),
+    /// Finds out whom follow-ups are for.
+    Binding(Box<Binding>),
 
     /// Calls a method on behalf of an event that is coordinated elsewhere.
     Prepare(Box<Prepare>),
@@ -208,6 +212,7 @@ impl BetweenShards {
             Self::RaiseBarrier(_) | Self::Offer(_) | Self::Chunk(_) => true,
             Self::Bequest(bequest) => !bequest.routes.is_empty(),
             Self::Sharing(sharing) => matches!(**sharing, Sharing::Ask(_)),
+            Self::Binding(binding) => matches!(**binding, Binding::Inquiry(_) | Binding::AskEra(_)),
             Self::Resolve(resolution) => resolution.stamp.is_some(),
             _ => false,
         }
@@ -790,6 +795,8 @@ pub struct Returned {
     /// See [`Destinations`].
     pub diverted: Vec<(u64, Path)>,
     pub partly_read: PartlyRead,
+    /// The addresses and places of the follow-ups that the call has sent, and could not bind.
+    pub open_sendings: Vec<(Path, Place)>,
 }
 
 impl Returned {
@@ -813,6 +820,10 @@ pub struct Resolution {
     pub revision: u64,
     /// What a moved subtree has written since the last chunk that its target has stored.
     pub remainder: Option<Rc<Chunk>>,
+    /// Whom the event's open sendings are for, by their places, as far as its coordinator knows.
+    pub tenants: BTreeMap<Place, Tenant>,
+    /// Those of the coordinator, if this may be a move. What its addresses have forgotten goes with them.
+    pub eras: Option<Eras>,
 }
 
 /// See [`BetweenShards::RaiseBarrier`].

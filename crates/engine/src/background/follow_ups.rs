@@ -15,6 +15,7 @@ pub(super) mod backlog;
 pub(super) mod dead_letters;
 pub(super) mod forwarding;
 mod in_flight;
+pub(super) mod open_cells;
 mod pacing;
 pub(super) mod returns;
 
@@ -32,7 +33,7 @@ use self::forwarding::take_signature;
 use self::in_flight::InFlight;
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
-use crate::addressee::{Addressee, Commit};
+use crate::addressee::{Addressee, Commit, Journey};
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
 use crate::records::{FollowUp, Pending, Record, Records, Redirect, Stored, Undelivered, queue_key, split_key};
@@ -64,6 +65,7 @@ pub(crate) struct FollowUps {
     /// A whole queue waits, since its follow-ups keep their order.
     postponed: Postponed<QueueId>,
     pacing: pacing::Pacing,
+    open_cells: open_cells::OpenCells,
     waiters: backlog::Waiters,
     /// The markers that the event which is being committed has made needless.
     superseded: Vec<(Slot, Key)>,
@@ -246,7 +248,7 @@ impl Queue {
 
 impl FollowUps {
     pub(crate) fn is_empty(&self) -> bool {
-        self.queues.is_empty() && self.unexamined.is_empty() && self.examining.is_empty()
+        self.queues.is_empty() && self.unexamined.is_empty() && self.examining.is_empty() && self.open_cells.is_empty()
     }
 
     /// For a standalone world, where the order of follow-ups must not depend on which shards they go to.
@@ -288,8 +290,8 @@ impl FollowUps {
         self.active.push(id);
     }
 
-    /// Puts a follow-up at the end of its queue. The clock only rises for an address, so it serves as the `seq`.
-    pub(super) fn enqueue(&mut self, core: &mut Core, slot: Slot, queue: &[u8], follow_up: &[u8]) {
+    /// Puts a follow-up at the end of its queue. The clock only rises for an address, so it serves as the `seq`. Returns its key.
+    pub(super) fn enqueue(&mut self, core: &mut Core, slot: Slot, queue: &[u8], follow_up: &[u8]) -> Key {
         let id = QueueId { sender: core.state.pages[slot].path.clone(), key: queue.into() };
         let cells = &core.state.pages[slot].cells;
         // Those that a restore has loaded are not in the index until they are woken.
@@ -304,13 +306,14 @@ impl FollowUps {
             self.superseded.push((slot, marker));
         }
         self.activate(id);
+        key
     }
 
     /// The same for one that no handler has just counted.
-    pub(crate) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) {
+    pub(crate) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) -> Key {
         change_count(&mut core.state, slot, 1);
         let pending = pending.dated(core.now.unix_ms);
-        self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.to_cell());
+        self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.to_cell())
     }
 
     /// Removes a follow-up that needs nothing more.
@@ -334,6 +337,7 @@ impl FollowUps {
         reports: &mut Vec<Report>,
     ) -> bool {
         self.release_paced(core.now.moment);
+        self.log_tenants(core);
         if self.examining.is_empty() {
             self.examining.extend(self.unexamined.drain(..));
         }
@@ -462,6 +466,10 @@ impl FollowUps {
                 }
                 Some(new) => {
                     pending.chase.note_redirect(core.beginning_ms());
+                    if new.journey == Journey::ANY {
+                        pending.ties.addressee = open_cells::unbound(&core.state);
+                        self.open_cells.readdress(&id.sender, &key, new.to.clone());
+                    }
                     pending.redirect = Some(new);
                     core.state.write(slot, Write::Put(&key, &pending.to_cell()));
                 }
@@ -523,7 +531,8 @@ impl FollowUps {
         let (mut unsendable, mut settled) = (None, ack);
         let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
         let limit = self.pacing.limit_of(id);
-        let cells = cells.map(|(key, cell)| (split_key(key).1, cell)).take_while(|&(seq, _)| seq <= limit);
+        let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
+        let cells = cells.take_while(|&(seq, _)| seq <= limit && !self.open_cells.contains(id, seq));
         for (place, (seq, cell)) in (not_overdue..).zip(cells.filter(|&(seq, _)| Some(seq) > sent_through)) {
             let Some(pending) = core.state.log.damage.read::<Pending>(cell) else { break };
             if pending.is_unreadable() {

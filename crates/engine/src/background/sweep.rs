@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::follow_ups::forwarding::{self, succession};
 use super::outputs::ageing::life_of_outputs;
-use super::outputs::incarnations::{Incarnations, forget_restored_arrival};
+use super::outputs::incarnations::{Incarnations, forget_restored_arrival, leads_to_a_context};
 use super::outputs::{Outputs, has_full_chunks};
+use super::witness::Witness;
 use crate::core::{Core, Growth};
 use crate::lifetime::SLIGHT_MS;
 use crate::retry_records::{Effort, Reclaimer};
@@ -135,14 +136,14 @@ impl Sweep {
     pub(crate) fn sweep_some(
         &mut self,
         core: &mut Core,
-        outputs: &mut Outputs,
+        (outputs, witness): (&mut Outputs, &mut Witness),
         reclaimer: &mut Reclaimer,
         effort: Effort,
     ) -> bool {
         if core.last_activity > std::mem::replace(&mut self.activity, core.last_activity) {
             self.unswept_since = Some(self.progress.led + (core.now.moment - self.swept_at));
         }
-        self.sweep_due_pages(core, outputs, reclaimer, effort);
+        self.sweep_due_pages(core, (outputs, witness), reclaimer, effort);
         if self.is_logged_as_unswept != self.unswept_since.is_some() || self.is_save_due(core) {
             (self.saved_at, self.is_logged_as_unswept) = (core.now.moment, self.unswept_since.is_some());
             core.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&self.progress)));
@@ -203,7 +204,7 @@ impl Sweep {
     fn sweep_due_pages(
         &mut self,
         core: &mut Core,
-        outputs: &mut Outputs,
+        (outputs, witness): (&mut Outputs, &mut Witness),
         reclaimer: &mut Reclaimer,
         mut effort: Effort,
     ) {
@@ -226,7 +227,7 @@ impl Sweep {
                         break;
                     }
                     self.has_left_some |=
-                        sweep_page(core, outputs, reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
+                        sweep_page(core, (outputs, witness), reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
                 }
             }
             self.pages_due -= 1;
@@ -244,7 +245,7 @@ fn longest_life(retry_window: Duration) -> Duration {
 /// Returns whether the page has something left that a later pass may forget.
 fn sweep_page(
     core: &mut Core,
-    outputs: &mut Outputs,
+    (outputs, witness): (&mut Outputs, &mut Witness),
     reclaimer: &mut Reclaimer,
     (key, path, chunk): (&[u8], Path, Option<u64>),
     cutoff: u64,
@@ -268,17 +269,23 @@ fn sweep_page(
         Incarnations::load(&core.state, slot).sweep(&mut core.state, slot, cutoff, long_past_below);
         reclaimer.forget_records(core, slot, slot, cutoff, effort);
     }
+    let mut awaits_era = false;
     if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {
+        let was_in_use = leads_to_a_context(&core.state.pages[slot].cells);
         forwarding::forget_old(&mut core.state, slot, cutoff);
         succession::forget_old(&mut core.state, slot, cutoff);
         forget_restored_arrival(&mut core.state, slot);
+        if was_in_use && !leads_to_a_context(&core.state.pages[slot].cells) {
+            witness.note_loss(&mut core.state, slot);
+        }
+        awaits_era = witness.review(&mut core.state, slot);
     }
     let is_empty = core.state.pages[slot].cells.is_empty();
     if is_empty {
         // The store will not list this page again, so no later pass would let it go.
         core.state.note_vacated(slot);
     }
-    let has_more = chunk.is_some() || has_what_expires(core, slot);
+    let has_more = chunk.is_some() || awaits_era || has_what_expires(core, slot);
     let may_settle = !has_more && core.log_limits.growth >= Growth::Events;
     // A context that nobody has used since the last pass leaves memory, even if there is room.
     core.state.end_look(slot, was_used, chunk.is_none());

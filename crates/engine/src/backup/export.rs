@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{CHUNK_BYTES, Fragment, is_from_outside, malformed};
-use crate::background::arrival_for_backup;
+use crate::background::{arrival_for_backup, leads_to_a_context};
 use crate::expiry::Expiry;
 use crate::records::{Damage, Record};
 use crate::state::layout::{
-    self, Backup, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, INCARNATIONS, RESTORED_ARRIVAL, RESTORING,
-    SHARD_FLOORS, SHARD_PAGE, VERSION_FIELD, is_closed, is_record_page, page_key, parse_page_key, read_counter,
-    rules_of,
+    self, Backup, CHANGE_OF_HANDS, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, INCARNATIONS, RESTORED_ARRIVAL,
+    RESTORING, SHARD_FLOORS, SHARD_PAGE, VERSION_FIELD, is_closed, is_record_page, page_key, parse_page_key,
+    read_counter, rules_of,
 };
 use crate::state::{Committed, Damaged, Map, ShardFloors, read_map, read_table};
 
@@ -226,6 +226,7 @@ pub fn copy_cells(
     let mut arrival = arrival.as_deref().map(|cell| (RESTORED_ARRIVAL, cell));
     let backed_up = cells.scan_from(&first).filter_map(|(key, value)| match key {
         RESTORED_ARRIVAL | INCARNATIONS => arrival.take(),
+        CHANGE_OF_HANDS if !leads_to_a_context(cells) => None,
         _ => is_backed_up(extent, key).then_some((key, value)),
     });
     for (key, value) in backed_up {

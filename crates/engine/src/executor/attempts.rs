@@ -39,13 +39,13 @@ impl Executor {
     }
 
     /// Commits the attempt of a job that has just finished, in the batch that has the job's own writes.
-    pub(super) fn decide(&mut self, parts: &mut Parts, job: &mut Job, stamp: Stamp) {
+    pub(super) fn decide(&mut self, parts: &mut Parts, job: &mut Job, stamp: Stamp, awaits_tenants: bool) {
         let intents = self.runner.footprint.used.intents(&job.calls);
         #[cfg(feature = "planted")]
         let intents = crate::planted::intents_to_commit(&job.method, intents);
         let involved = job.involved_shards();
         let attempt = self.jobs.leave_attempt(&mut parts.core, job).expect("only an attempt is decided");
-        parts.coordinator.commit(&mut parts.core, attempt, stamp, &intents, &involved);
+        parts.coordinator.commit(&mut parts.core, attempt, stamp, &intents, &involved, awaits_tenants);
     }
 
     /// Takes a job out of its attempt. If the job coordinates it, that aborts it.

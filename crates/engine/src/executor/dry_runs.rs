@@ -79,6 +79,7 @@ impl Executor {
             loose_parcels: 0,
             diverted: Vec::new(),
             partly_read: Default::default(),
+            open_sendings: Vec::new(),
         };
         let took = job.history.run_times.total();
         self.answers.keep(core, branch.call, &returned, took);

@@ -53,12 +53,22 @@ impl Executor {
         };
         let spans_shards = job.attempt.is_some();
         let decided_ms = spans_shards.then(|| parts.core.latest_ms());
+        let footprint = &mut self.runner.footprint;
+        let is_binding = result.is_ok() && !footprint.open_sendings.is_empty();
+        if is_binding {
+            let own = job.attempt_id().map(|attempt| (attempt, footprint.used.intents(&job.calls)));
+            parts.begin_binding(&self.jobs, stamp.clock, std::mem::take(&mut footprint.open_sendings), own);
+        }
         parts.background.commit_writes(&mut parts.core, stamp, decided_ms);
+        let awaits_tenants = is_binding && parts.note_open_cells(stamp.clock);
         if spans_shards {
-            self.decide(parts, &mut job, stamp);
+            self.decide(parts, &mut job, stamp, awaits_tenants);
             parts.core.counts.cross_shard_events += 1;
         } else {
             assert!(self.runner.footprint.used.len() == 0, "an event that relies on other shards needs a decision");
+        }
+        if is_binding {
+            parts.ask_for_event(stamp.clock);
         }
 
         let is_admin = job.admin_op().is_some();
@@ -176,6 +186,7 @@ impl Executor {
             loose_parcels: footprint.loose_parcels.0,
             diverted: footprint.diverted.clone(),
             partly_read: footprint.partly_read.clone(),
+            open_sendings: std::mem::take(&mut footprint.open_sendings),
         };
         self.note_run(core, &mut job, began);
         let (branch, took) = (job.branch().expect("it is still one"), job.history.run_times.total());

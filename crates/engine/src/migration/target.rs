@@ -338,7 +338,7 @@ impl IncomingMoves {
         core: &mut Core,
         background: &mut Background,
         snapshot_reads: &mut SnapshotReads,
-        &Resolution { attempt, stamp, ref remainder, .. }: &Resolution,
+        &Resolution { attempt, stamp, ref remainder, eras, .. }: &Resolution,
     ) {
         let Some(IncomingMove { subtree, seal, built, .. }) = self.remove(core, attempt) else { return };
         core.note_activity();
@@ -369,6 +369,8 @@ impl IncomingMoves {
         }
         background.reclaimer.note_moved_in(&subtree.prefix);
         background.outputs.note_moved_in(core, &subtree.prefix);
+        core.state.raise_eras(eras.unwrap_or_default());
+        background.witness.note_moved_in(&core.state, &subtree.prefix);
         snapshot_reads.spoil_snapshots(core, &subtree.prefix);
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };

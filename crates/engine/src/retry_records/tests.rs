@@ -528,6 +528,8 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
         &mut shard,
         BetweenShards::Resolve(Box::new(Resolution {
             decided_ms: None,
+            tenants: Default::default(),
+            eras: None,
             attempt,
             stamp,
             apply: Vec::new(),

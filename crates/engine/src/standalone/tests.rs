@@ -257,6 +257,8 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
         for (attempt, &number) in attempts.clone().zip(&numbers) {
             let resolution = Resolution {
                 decided_ms: None,
+                tenants: Default::default(),
+                eras: None,
                 remainder: None,
                 attempt,
                 stamp: Some(Stamp { clock: number + 1, shard: coordinator.0 }),

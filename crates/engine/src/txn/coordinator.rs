@@ -8,7 +8,9 @@ use loom_pages::Write;
 use loom_protocol::Stamp;
 use loom_units::{Moment, ShardId};
 
+use crate::addressee::Place;
 use crate::core::Core;
+use crate::message::binding::Tenant;
 use crate::message::{AttemptId, BetweenShards, Chunk, IntentId, IntentRef, Resolution};
 use crate::records::{Commitment, Record};
 use crate::state::layout::{DECISIONS_PAGE, REMAINDERS_PAGE, decode, encode};
@@ -27,6 +29,8 @@ pub struct Decision {
     pub commitment: Commitment,
     /// That of a move. It is stored in a table of its own.
     pub remainder: Option<Rc<Chunk>>,
+    /// Whom the participants' open sendings are for. While that is being asked, they are not told of the decision.
+    tenants: Option<BTreeMap<Place, Tenant>>,
     resend_at: Moment,
 }
 
@@ -36,17 +40,21 @@ impl Decision {
         let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
         let load = |(key, value)| {
             let remainder = remainders.get(key).map(Chunk::from_cell).transpose()?.map(Rc::new);
-            Ok((decode(key)?, Self { commitment: Record::from_cell(value)?, remainder, resend_at: Moment::default() }))
+            let (commitment, tenants) = (Record::from_cell(value)?, Some(BTreeMap::new()));
+            Ok((decode(key)?, Self { commitment, remainder, tenants, resend_at: Moment::default() }))
         };
         decisions.scan(&[]).map(load).collect()
     }
 
     fn send(&self, core: &mut Core, attempt: AttemptId, to: ShardId) {
+        let Some(tenants) = &self.tenants else { return };
         let apply = self.commitment.unconfirmed.get(&to).cloned().unwrap_or_default();
         let resolution = Resolution {
             attempt,
             stamp: Some(self.commitment.stamp),
             decided_ms: self.commitment.decided_ms.filter(|_| !apply.is_empty()),
+            tenants: if apply.is_empty() { BTreeMap::new() } else { tenants.clone() },
+            eras: apply.is_empty().then_some(core.state.eras),
             apply,
             remainder: self.remainder.clone(),
             revision: core.state.shared.floor(),
@@ -92,6 +100,7 @@ impl Coordinator {
         stamp: Stamp,
         intents: &[IntentRef],
         involved: &[ShardId],
+        awaits_tenants: bool,
     ) {
         let mut participants: BTreeMap<ShardId, Vec<IntentId>> = BTreeMap::new();
         for intent in intents {
@@ -107,6 +116,8 @@ impl Coordinator {
                 attempt,
                 stamp: Some(stamp),
                 decided_ms: None,
+                tenants: Default::default(),
+                eras: None,
                 apply: Vec::new(),
                 remainder: None,
                 revision: 0,
@@ -114,7 +125,7 @@ impl Coordinator {
             core.outbox.to_shard_after_commit(shard, BetweenShards::Resolve(Box::new(resolution)));
         }
         if !participants.is_empty() {
-            self.log_decision(core, attempt, stamp, participants, None);
+            self.log_decision(core, attempt, stamp, participants, None, awaits_tenants);
         }
     }
 
@@ -127,7 +138,7 @@ impl Coordinator {
         target: ShardId,
         remainder: Option<Chunk>,
     ) {
-        self.log_decision(core, attempt, stamp, BTreeMap::from([(target, Vec::new())]), remainder.map(Rc::new));
+        self.log_decision(core, attempt, stamp, BTreeMap::from([(target, Vec::new())]), remainder.map(Rc::new), false);
     }
 
     fn log_decision(
@@ -137,6 +148,7 @@ impl Coordinator {
         stamp: Stamp,
         unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
         remainder: Option<Rc<Chunk>>,
+        awaits_tenants: bool,
     ) {
         assert!((attempt.shard, attempt.term) == (core.shard, core.term), "only its own leader decides an attempt");
         if let Some(remainder) = &remainder {
@@ -144,10 +156,24 @@ impl Coordinator {
         }
         let commitment = Commitment { stamp, unconfirmed, decided_ms: Some(core.latest_ms()) };
         core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &commitment.to_cell()));
-        let mut decision = Decision { commitment, remainder, resend_at: Moment::NEVER };
+        let tenants = (!awaits_tenants).then(BTreeMap::new);
+        let mut decision = Decision { commitment, remainder, tenants, resend_at: Moment::NEVER };
         decision.send_to_unconfirmed(core, attempt);
         let earlier = self.decisions.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");
+    }
+
+    /// Tells the participants of a decision that has waited for these.
+    pub(crate) fn resolve_with(&mut self, core: &mut Core, attempt: AttemptId, tenants: BTreeMap<Place, Tenant>) {
+        if let Some(decision) = self.decisions.get_mut(&attempt) {
+            decision.tenants = Some(tenants);
+            decision.send_to_unconfirmed(core, attempt);
+        }
+    }
+
+    /// The stamp of the attempt's decision, while that is kept.
+    pub(crate) fn stamp_of(&self, attempt: AttemptId) -> Option<Stamp> {
+        self.decisions.get(&attempt).map(|decision| decision.commitment.stamp)
     }
 
     /// A participant has committed its resolution. Returns whether it was the last, so that the decision is forgotten.

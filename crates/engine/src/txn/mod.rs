@@ -37,7 +37,15 @@ pub(crate) fn abort_at(core: &mut Core, attempt: AttemptId, shards: impl IntoIte
 
 /// The message that says so.
 pub(crate) fn abortion(attempt: AttemptId) -> BetweenShards {
-    let resolution =
-        Resolution { attempt, stamp: None, decided_ms: None, apply: Vec::new(), remainder: None, revision: 0 };
+    let resolution = Resolution {
+        attempt,
+        stamp: None,
+        decided_ms: None,
+        tenants: Default::default(),
+        eras: None,
+        apply: Vec::new(),
+        remainder: None,
+        revision: 0,
+    };
     BetweenShards::Resolve(Box::new(resolution))
 }

@@ -196,6 +196,14 @@ impl Participant {
         true
     }
 
+    /// Adds the effects of these intents to the write set.
+    pub(crate) fn replay(&self, state: &mut State, attempt: AttemptId, intents: &[IntentId]) {
+        let Some(prepared) = self.attempts.get(&attempt) else { return };
+        for intent in intents.iter().filter_map(|&id| prepared.find(id)) {
+            intent.replay(&Path::root(), state);
+        }
+    }
+
     /// Logs a branch's intent: locks on its `accesses`, and the effects of the write set from `mark` on.
     pub(crate) fn prepare(
         &mut self,
@@ -293,7 +301,11 @@ impl Participant {
                 intent.replay(&Path::root(), &mut core.state);
             }
             let decided_ms = resolution.decided_ms.unwrap_or_else(|| core.latest_ms());
+            if !resolution.tenants.is_empty() {
+                background.follow_ups.begin_commitment(resolution.tenants.clone(), false);
+            }
             background.commit_writes(core, stamp, Some(decided_ms));
+            background.follow_ups.end_commitment();
             core.note_activity();
         }
         for slot in emitting {

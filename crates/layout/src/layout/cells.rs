@@ -140,6 +140,8 @@ cell_kinds! {
     Doubt DOUBT [0x44] bytes::<8>, any, Loaded;
     /// Followed by a number that falls: when the address passed from one context to another. All but the newest expire.
     Succession SUCCESSION [0x48] bytes::<8>, holds::<Succession>, Loaded;
+    /// When the address last ceased to stand for a context, or may have.
+    ChangeOfHands CHANGE_OF_HANDS [0x49] nothing, holds::<ChangeOfHands>, Loaded;
     /// A task whose context was deleted.
     OrphanedTask ORPHANED_TASK [0x50] bytes::<16>, task, Loaded;
     /// The sum of the sizes of those.

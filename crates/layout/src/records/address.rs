@@ -5,7 +5,7 @@ use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
 use super::{Record, Records};
-use crate::addressee::{Journey, Postmark};
+use crate::addressee::{Era, Journey, Postmark};
 use crate::layout::{EARLIER_FORWARDINGS, EXISTS, JOURNEY, Key, identity_of, join};
 use crate::message::End;
 
@@ -59,6 +59,11 @@ impl Forwarding {
         Self { to: to.clone(), since_ms: u64::MAX, journey: Some(Journey::ANY) }
     }
 
+    #[inline]
+    pub fn is_of_alias(&self) -> bool {
+        self.since_ms == u64::MAX
+    }
+
     pub fn into_redirect(self) -> Option<Redirect> {
         Some(Redirect { to: self.to, journey: self.journey? })
     }
@@ -110,6 +115,17 @@ pub struct Succession {
 }
 
 impl Record<'_> for Succession {}
+
+/// When an address last ceased to stand for a context: that was deleted, or its forwarding address was displaced or has expired.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum ChangeOfHands {
+    /// At this reading of its shard's clock. It is not known to have come before anything.
+    At(u64),
+    /// Before this era began.
+    Before(Era),
+}
+
+impl Record<'_> for ChangeOfHands {}
 
 /// Which of its incarnations a path knows. The ends of those from `oldest` up to `current` are kept, a cell for each.
 #[derive(Default, Serialize, Deserialize)]

@@ -198,6 +198,10 @@ impl Pending {
         &self.follow_up.to
     }
 
+    pub fn next_stop(&self) -> &Path {
+        self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to)
+    }
+
     pub fn is_marker(&self) -> bool {
         self.follow_up.method == AWAIT_BACKLOG
     }
@@ -205,6 +209,10 @@ impl Pending {
     /// The context that is sought at its next stop.
     pub fn addressee(&self) -> Addressee {
         match &self.redirect {
+            // An alias that knows no id leaves it to the sender to bind the follow-up.
+            Some(Redirect { journey: Journey::ANY, .. }) if self.ties.addressee.postmark().is_none() => {
+                self.ties.addressee.clone()
+            }
             Some(redirect) => redirect.journey.into(),
             None if self.ties.addressee.postmark().is_some() && self.is_for_address() => Addressee::Whoever,
             None => self.ties.addressee.clone(),
@@ -212,7 +220,7 @@ impl Pending {
     }
 
     /// Whether it is for whatever its address stands for: the root, a name, a feed, or an owner's part of the directory.
-    fn is_for_address(&self) -> bool {
+    pub fn is_for_address(&self) -> bool {
         let to = &self.follow_up.to;
         to.is_root() || self.is_to_directory() || self.is_relisting() || self.follow_up.method == facts::APPEND
     }
@@ -228,7 +236,7 @@ impl Pending {
 
     /// Whether it was restored, and its next stop is outside what was restored with it.
     pub fn leaves_backup(&self) -> bool {
-        let next = self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to);
+        let next = self.next_stop();
         self.restored
             .as_ref()
             .is_some_and(|Restored { extent, .. }| !extent.contains(next) && !extent.has_every_context())

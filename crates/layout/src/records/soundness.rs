@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::{
-    Arrival, DeadLetterTally, Forwarding, Pending, Record, StoredLetter, StoredTask, Succession, Timer, Travels,
+    Arrival, ChangeOfHands, DeadLetterTally, Forwarding, Pending, Record, StoredLetter, StoredTask, Succession, Timer,
+    Travels,
 };
 use crate::layout::{CellKind, decode, is_sound_key, read_counter, value_checks};
 use crate::replay::Replay;

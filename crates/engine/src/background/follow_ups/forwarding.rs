@@ -18,7 +18,8 @@ use loom_protocol::backup::Extent;
 use loom_protocol::{Path, Rejection};
 
 use crate::addressee::{Addressee, Journey};
-use crate::background::outputs::incarnations::{deletions, may_be_forgotten};
+use crate::background::outputs::incarnations::{Stay, deletions, may_be_forgotten, stay_with_number};
+use crate::background::witness::is_unchanged_since;
 use crate::records::{Forwarding, Record, Records, Redirect, Stored, Succession, earlier_key};
 use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, Key};
 use crate::state::{Slot, State};
@@ -61,8 +62,15 @@ impl Receiver {
             let departure = if page.get(EXISTS).is_some() { None } else { latest_departure(page) };
             departure.map_or(Self::Here, Self::Moved)
         };
+        let unless_in_doubt = |era| if is_unchanged_since(page, era) { whoever() } else { Self::Unknown };
         let sought = match (addressee, addressee.postmark()) {
             (Addressee::Context(journey), _) => *journey,
+            (Addressee::Unbound(sent), _) => return unless_in_doubt(sent.era),
+            (&Addressee::First { incarnation, era }, _) => match stay_with_number(page, incarnation) {
+                Some(Stay::Present) => return Self::Here,
+                Some(Stay::Ended(id)) => Journey { id, leg: 0 },
+                None => return unless_in_doubt(era),
+            },
             (_, None) => return whoever(),
             _ if may_be_forgotten(page, addressee, now_ms) => return Self::Unknown,
             (_, Some(sent)) if sent.is_blank() && has_unrecorded_succession(page, path) => return Self::Unknown,

@@ -10,7 +10,7 @@
 use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 
-use crate::addressee::{Addressee, are_comparable};
+use crate::addressee::{Addressee, Era, Eras, are_comparable};
 use crate::core::Core;
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
@@ -164,6 +164,24 @@ pub(crate) fn raise_first_incarnation(state: &mut State, first: u64) {
 /// A restore is loading addresses that may have had contexts of which its backup has no trace. So each that comes is noted.
 pub(crate) fn note_restore(state: &mut State) {
     raise_first_incarnation(state, 1);
+    let restored = Era(state.tick().clock);
+    state.raise_eras(Eras { restored, ..Eras::default() });
+}
+
+/// One incarnation of a path.
+pub(in crate::background) enum Stay {
+    Present,
+    /// With the identity of its context.
+    Ended(u64),
+}
+
+/// None if it has not begun, is forgotten, or has been left out because the path's count started higher.
+pub(in crate::background) fn stay_with_number(page: Records<'_>, number: u64) -> Option<Stay> {
+    let known: KnownIncarnations = page.read(INCARNATIONS).unwrap_or_default();
+    if number == known.current {
+        return page.get(EXISTS).map(|_| Stay::Present);
+    }
+    page.read::<Ending>(&key(number)).filter(|it| it.identity != 0).map(|it| Stay::Ended(it.identity))
 }
 
 fn latest_arrival(page: Records<'_>) -> Option<Arrival> {
@@ -171,7 +189,7 @@ fn latest_arrival(page: Records<'_>) -> Option<Arrival> {
     own.or_else(|| page.read(RESTORED_ARRIVAL))
 }
 
-fn leads_to_a_context(cells: &Cells) -> bool {
+pub(crate) fn leads_to_a_context(cells: &Cells) -> bool {
     cells.get(EXISTS).is_some() || cells.get(FORWARDING).is_some()
 }
 

@@ -35,6 +35,8 @@ fn race(world: &mut Standalone, first: (&str, u64), second: (&str, u64)) -> Outc
     let stamp = Some(Stamp { clock: returned.clock + 1, shard: COORDINATOR.0 });
     let resolution = Resolution {
         decided_ms: None,
+        tenants: Default::default(),
+        eras: None,
         attempt,
         stamp,
         remainder: None,

@@ -42,6 +42,8 @@ fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came
     settle(&mut world);
     let resolution = Resolution {
         decided_ms: None,
+        tenants: Default::default(),
+        eras: None,
         attempt,
         stamp,
         remainder: None,
@@ -65,7 +67,16 @@ fn events_wait_once_held_outputs_have_taken_their_part_of_the_disk() {
     }
     assert_eq!(world.shards[0].engine.take_counts().events, 5);
     let stamp = Some(world.shards[0].engine.parts.core.state.tick());
-    let resolution = Resolution { attempt, stamp, remainder: None, revision: 0, decided_ms: None, apply };
+    let resolution = Resolution {
+        attempt,
+        stamp,
+        remainder: None,
+        revision: 0,
+        decided_ms: None,
+        tenants: Default::default(),
+        eras: None,
+        apply,
+    };
     hand(&mut world, Incoming::Shard(Sender::behind(ROOT_SHARD), BetweenShards::Resolve(Box::new(resolution))));
     (0..10).for_each(|_| drop(settle(&mut world)));
     let numbers = Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0]));
@@ -96,7 +107,20 @@ fn hold_outputs(deletes: bool) -> (Standalone, Path, Resolution) {
         apply.push(branch(&mut world, (attempt, Mode::Locking), &Path::root(), "delete", 0).intents[0].id);
     }
     let stamp = Some(world.shards[0].engine.parts.core.state.tick());
-    (world, child, Resolution { attempt, stamp, remainder: None, revision: 0, decided_ms: None, apply })
+    (
+        world,
+        child,
+        Resolution {
+            attempt,
+            stamp,
+            remainder: None,
+            revision: 0,
+            decided_ms: None,
+            tenants: Default::default(),
+            eras: None,
+            apply,
+        },
+    )
 }
 
 #[test]
