@@ -15,7 +15,8 @@
 //! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
 //!
 //! A [unique](self::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
-//! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
+//! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does. The alias has the
+//! context's id, unless a restore or an earlier release has made it. The sender then binds the follow-up to whoever has the path.
 
 pub(crate) mod leads;
 mod overflow;
@@ -98,6 +99,14 @@ pub(crate) struct About<P> {
     pub(crate) path: P,
 }
 
+/// The arguments of [`CLAIM`] and [`POINT`].
+#[derive(Serialize, Deserialize)]
+struct Bearer<P> {
+    path: P,
+    /// That of the name's context, if it is to be set.
+    id: Option<u64>,
+}
+
 /// How often each path was listed, less how often it was struck off.
 type Entry = BTreeMap<Path, i64>;
 
@@ -161,12 +170,13 @@ fn address_of(listed: &Path) -> Path {
     bound_for.unwrap_or_else(|| listed.clone())
 }
 
-/// Lists `path` under its unique name, within an event of the root. False if the name is taken.
+/// Lists the context that an event of the root is about to create at `path`, under its unique name. False if that is taken.
 pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
+    let id = Some(root.next_id(path));
     match Link::new(root, root.reach(&bucket_of(path))) {
         // Unlike a context's methods, this runs whether or not the bucket exists.
-        Link::Here(bucket) => bucket.call_here(CallKind::Returning, || claim_here(&bucket, path)),
-        Link::Elsewhere(bucket) => bucket.call(CLAIM, encode(&About { path })),
+        Link::Here(bucket) => bucket.call_here(CallKind::Returning, || claim_here(&bucket, path, id)),
+        Link::Elsewhere(bucket) => bucket.call(CLAIM, encode(&Bearer { path, id })),
     }
 }
 
@@ -210,7 +220,7 @@ pub(crate) fn enlist(root: &Scope, args: &Payload, create_owner: impl Fn(&Scope,
                 return Ok(Err(why_listed(&path, &entry)));
             }
             if step != EnlistStep::Check {
-                assert!(claim_here(&bucket, &path), "a name without an entry is free");
+                assert!(claim_here(&bucket, &path, None), "a name without an entry is free");
             }
             if step == EnlistStep::Reserve {
                 reservation.write(&path);
@@ -253,11 +263,11 @@ fn hints(entry: &Entry) -> impl Iterator<Item = Path> {
 
 /// Runs [`CLAIM`].
 pub(crate) fn claim_at_bucket(bucket: &Scope, args: &Payload) -> Invocation {
-    let About { path } = decode_arguments(args)?;
-    Ok(Ok(encode(&claim_here(bucket, &path))))
+    let Bearer { path, id } = decode_arguments(args)?;
+    Ok(Ok(encode(&claim_here(bucket, &path, id))))
 }
 
-fn claim_here(bucket: &Scope, path: &Path) -> bool {
+fn claim_here(bucket: &Scope, path: &Path, id: Option<u64>) -> bool {
     let key = key_of(path);
     let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
     // Counts that add up to nothing still hold the name, until all the changes of its last context have come in.
@@ -265,7 +275,7 @@ fn claim_here(bucket: &Scope, path: &Path) -> bool {
         return false;
     }
     cell.write(&Entry::from([(path.clone(), 1)]));
-    point_alias(bucket, &key, Some(path));
+    point_alias(bucket, &key, Some(path), id.or(Some(0)));
     create_if_missing(bucket, Some(path));
     true
 }
@@ -290,24 +300,34 @@ fn create_if_missing(bucket: &Scope, path: Option<&Path>) {
     }
 }
 
-fn point_alias(bucket: &Scope, key: &str, to: Option<&Path>) {
+fn point_alias(bucket: &Scope, key: &str, to: Option<&Path>, id: Option<u64>) {
     let cell = Cell::new(bucket, ALIASES, key.as_bytes());
     match to {
         Some(to) => cell.write(to),
         None => drop(cell.take::<Path>()),
     }
-    let to = to.map(address_of);
     let (kind, name) = key.split_once(':').expect("a key is a kind and a name");
-    match Link::new(bucket, bucket.reach_child(kind, name)) {
-        Link::Here(alias) => alias.call_here(CallKind::OneWay, || alias.alias(to.as_ref())),
+    set_alias(Link::new(bucket, bucket.reach_child(kind, name)), to.map(address_of), id);
+}
+
+fn set_alias(alias: Link, to: Option<Path>, id: Option<u64>) {
+    match alias {
+        Link::Here(alias) => alias.call_here(CallKind::OneWay, || alias.alias(to.as_ref(), id)),
         // The balancer may move any address that is busy.
-        Link::Elsewhere(alias) => alias.call_one_way(POINT, encode(&About { path: to })),
+        Link::Elsewhere(alias) => alias.call_one_way(POINT, encode(&Bearer { path: to, id })),
     }
+}
+
+/// The context whose name has just been [claimed](claim) was at `path` already, with an id of its own.
+pub(crate) fn forget_id(root: &Scope, path: &Path) {
+    let (kind, name) = path.last().expect("the root has no name");
+    set_alias(Link::new(root, root.reach(&alias(kind, name))), Some(path.clone()), Some(0));
 }
 
 /// Runs [`POINT`].
 pub(crate) fn point_at_alias(alias: &Scope, args: &Payload) -> Invocation {
-    alias.alias(decode_arguments::<About<Option<Path>>>(args)?.path.as_ref());
+    let Bearer::<Option<Path>> { path, id } = decode_arguments(args)?;
+    alias.alias(path.as_ref(), id);
     Ok(Ok(encode(&())))
 }
 
@@ -396,7 +416,7 @@ impl Relisting {
             cell.write(&entry);
         }
         if forwards_to.is_some_and(|path| entry.get(&path).is_none_or(|count| *count < 0)) {
-            point_alias(bucket, &key, entry.iter().find(|(_, count)| **count > 0).map(|(path, _)| path));
+            point_alias(bucket, &key, entry.iter().find(|(_, count)| **count > 0).map(|(path, _)| path), None);
         }
     }
 }

@@ -54,9 +54,9 @@ pub struct Forwarding {
 impl Record<'_> for Forwarding {}
 
 impl Forwarding {
-    /// That of an alias for whatever lives at `to`. It never grows old.
-    pub fn of_alias(to: &Path) -> Self {
-        Self { to: to.clone(), since_ms: u64::MAX, journey: Some(Journey::ANY) }
+    /// That of an alias for the context with this `id`, which has been at `to`. It never grows old.
+    pub fn of_alias(to: &Path, id: u64) -> Self {
+        Self { to: to.clone(), since_ms: u64::MAX, journey: Some(Journey { id, leg: 0 }) }
     }
 
     #[inline]

@@ -68,6 +68,7 @@ pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
     };
     // The directory lacks a context only after a restore that stopped halfway. The name is then rightly listed here.
     if !is_new {
+        finding::forget_id(root, path);
         return None;
     }
     let child = Link::new(root, root.reach(path));
