@@ -67,5 +67,7 @@ class Judge(record_judge.Judge):
             return
         gaps = [self.beyond_limit(send, stay["from"], stay["came"]) for stay in stays[len(before) :]]
         self.judge(
-            "P91", min(gaps, default=1) <= 0, lambda: f"rejected: {stamp}: {send}; {stays[len(before) - 1 :][:4]}"
+            "P91",
+            min(gaps, default=1) <= 0 or self.may_be_in_doubt(send),
+            lambda: f"rejected: {stamp}: {send}; {stays[len(before) - 1 :][:4]}",
         )

@@ -13,7 +13,9 @@ from support.record_model import FailedError, GoneError, Model, Order, PanicErro
 UNFORETOLD = re.compile(r"~t\[[^\]]*\]|~u\w+|~k\w+=\w+")
 GRACE_S = 4
 # Clocks are compared in whole milliseconds, and a node counts one for 10 s after it has heard it.
-ROUNDING_S, CLOCKS_HEARD_S = 0.002, 10
+CLOCKS_HEARD_S = 10
+# So long after a fault a shard may still count as silent, and may not have heard of the latest era.
+SILENCE_S = 60
 # The promises that one step of a program puts to the test.
 STEPS = {
     "add": "P149",
@@ -531,11 +533,17 @@ class Judge:
         ]
 
     def beyond_limit(self, send, stamp, began):
-        """By how much the sending ended too long before that change for "An address that changes hands" to apply."""
+        """How long after the sending's end that change began. Only one that has begun earlier can have come first."""
         if stamp == send["stamp"] or self.restored and send["stamp"] < self.restored < stamp:
             return math.inf
-        faults = self.faults_within(send["ended"] - CLOCKS_HEARD_S, began)
-        return began - send["ended"] - ROUNDING_S - sum(abs(fault.get("step", 0)) for fault in faults)
+        return began - send["ended"]
+
+    def may_be_in_doubt(self, send):
+        """Whether its receiver's shard may have been silent, and its address has lately changed hands."""
+        sent = send["now"] / 1000
+        lately = sent - 2 * self.window - SILENCE_S
+        has_changed = any("until" in stay and stay["now"] / 1000 > lately for stay in self.stays.get(send["to"], ()))
+        return has_changed and bool(self.is_starved or self.faults_within(sent - SILENCE_S, send["ended"] + 1))
 
     def span(self, stamp, call):
         """When an event began at the earliest, and when it had ended at the latest."""
@@ -574,7 +582,7 @@ class Judge:
             )
             self.judge(
                 "P91" if send["to"].startswith("/") else "P99",
-                others,
+                others or self.may_be_in_doubt(send),
                 f"{stamp}: {send} found no context, which is at {receiver.path}",
             )
 

@@ -15,8 +15,8 @@ DELAY_MS = 250
 @check
 def record_late_packets_pay_a_namesake(control):
     """P91. All clocks are the same, and the packets to the node of `x` take 250 ms. A follow-up is sent to
-    `x`, and 50 ms after that reply `x` changes owner and gets a namesake. The follow-up must not reach that one. In the
-    control the packets are late only from the sender's node, so that most clocks are heard in time."""
+    `x`, and 50 ms after that reply `x` changes owner and gets a namesake. The follow-up must not reach that one, though
+    it may come back. In the control the packets are late only from the sender's node."""
     with CuttableCluster("record_world", 3, 0, FLAGS) as cluster:
         open_world(cluster)
         home = cluster.where("/")
@@ -36,9 +36,11 @@ def record_late_packets_pay_a_namesake(control):
         run_at(far, "/room:c", ["send", OLD, "gift", [["put", 1, 0]]])
         time.sleep(0.05)
         run_at(home, "/", LEAVE, ["at", "/room:a", [NAMESAKE], 0])
-        require(poll(lambda: facts(cluster, "mail")[1:], 20), "the follow-up ran nowhere")
+        require(poll(lambda: facts(cluster, "mail")[1:] or facts(cluster, "back"), 20), "the follow-up did not end")
+        came_back = facts(cluster, "back") == ["/room:c"]
         first, namesake = (run(cluster, path, ["look", 1], event="ask") for path in (NEW, OLD))
-    return (first, namesake) == ("0", "777"), f"it writes 0. Its receiver has {first}, and the namesake {namesake}"
+    figure = f"it writes 0. Its receiver has {first}, and the namesake {namesake}. It came back: {came_back}"
+    return namesake == "777" and (first == "0") != came_back, figure
 
 
 def verdicts(gap_s, wait_s=0.001, step_s=0, is_one_event=False):
@@ -72,12 +74,12 @@ def verdicts(gap_s, wait_s=0.001, step_s=0, is_one_event=False):
 
 @check
 def record_judge_keeps_the_limit_of_namesakes(_):
-    """The judge of records lets a namesake have a follow-up only where the guarantees do. There is no control."""
+    """The judge of records lets a namesake have a follow-up only if it came during the sending. There is no control."""
     cases = {
         "they overlap": (verdicts(-0.0005), []),
-        "within the rounding": (verdicts(0.0015), []),
-        "beyond the rounding": (verdicts(0.01), ["P91"]),
-        "within a clock's error": (verdicts(2, step_s=-3), []),
+        "just afterwards": (verdicts(0.0015), ["P91"]),
+        "soon afterwards": (verdicts(0.01), ["P91"]),
+        "within a clock's error": (verdicts(2, step_s=-3), ["P91"]),
         "beyond a clock's error": (verdicts(4, step_s=-3), ["P91"]),
         "as late as packets were": (verdicts(0.1, wait_s=0.25), ["P91"]),
         "later than packets were": (verdicts(0.3, wait_s=0.25), ["P91"]),

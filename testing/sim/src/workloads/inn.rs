@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use loom_engine::Application;
 use loom_protocol::{Encoding, Outcome, Path, Payload};
@@ -12,13 +11,10 @@ use loom_units::Random;
 use serde_json::{Value, json};
 
 use super::{Exchange, Feed, Request, Workload};
-use crate::dice::ms;
 use crate::violation::{Violation, demand};
 
 const CHAMBERS: u64 = 5;
 const CHECK: &str = "namesakes";
-/// More than the nodes' times differ by.
-const CLOCK_ERROR: Duration = ms(10);
 
 /// Five chambers.
 pub struct Inn {
@@ -132,7 +128,6 @@ impl Workload for Inn {
     }
 
     fn check(&self, events: &[InnEvent], exchanges: &[Exchange], _: &[&Feed], _: bool) -> Result<(), Violation> {
-        let mut acts = BTreeMap::new();
         for (event, exchange) in events.iter().zip(exchanges) {
             match (event, exchange.ending.as_ref().map(|(_, outcome)| outcome)) {
                 (_, Some(Outcome::Rejected(_, why))) => {
@@ -142,7 +137,6 @@ impl Workload for Inn {
                     let was_lit = was_lit.to_value().unwrap_or(false);
                     demand(CHECK, was_lit, || format!("{exchange} found a candle deleted that had not asked for it"))?;
                 }
-                (InnEvent::Act { id, .. }, _) => _ = acts.insert(*id, exchange),
                 _ => {}
             }
         }
@@ -150,12 +144,10 @@ impl Workload for Inn {
         for diary @ Diary { serial, .. } in living.iter().chain(&deleted) {
             let mut origins = diary.echoes.iter().chain(diary.returned.iter().map(|letter| &letter.sender));
             demand(CHECK, origins.all(|origin| origin == serial), || format!("{diary:?} has heard of another's work"))?;
-            for letter in diary.received.iter().filter(|letter| letter.meant_for != *serial) {
-                let mut arrivals =
-                    diary.stays.iter().filter(|(at, _)| *at == letter.to).filter_map(|(_, id)| acts.get(id));
-                let is_tie = arrivals.any(|arrival| came_just_after(arrival, acts[&letter.id]));
-                demand(CHECK, is_tie, || format!("{letter:?} went to {serial}, who has been at {:?}", diary.stays))?;
-            }
+            let stray = diary.received.iter().find(|letter| letter.meant_for != *serial);
+            demand(CHECK, stray.is_none(), || {
+                format!("{stray:?} went to {serial}, who has been at {:?}", diary.stays)
+            })?;
         }
         Ok(())
     }
@@ -188,16 +180,6 @@ impl Workload for Inn {
         sent.sort_unstable();
         ended.sort_unstable();
         demand(CHECK, sent == ended, || format!("{sent:?} were sent, and {ended:?} have ended"))
-    }
-}
-
-/// Whether an event came after another, but so soon that only exact clocks could tell. One that has expired may have come at any time.
-fn came_just_after(later: &Exchange, earlier: &Exchange) -> bool {
-    match (&earlier.ending, &later.ending) {
-        (Some((answered, Outcome::Ok(first, _))), Some((_, Outcome::Ok(second, _)))) => {
-            first < second && later.sent < *answered + CLOCK_ERROR
-        }
-        _ => true,
     }
 }
 

@@ -1,5 +1,7 @@
 //! Follow-ups, visits and mirrors whose contexts give their addresses up to namesakes.
 
+use std::time::Duration;
+
 use loom_lane::Start;
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload, visit};
 use loom_sim::workloads::{Inn, InnEvent};
@@ -114,23 +116,111 @@ fn a_letter_passes_a_namesake_though_all_clocks_are_set_back_while_it_is_under_w
     Ok(())
 }
 
-/// This is the limit that the guarantees state.
 #[test]
-fn only_within_the_difference_of_two_clocks_may_a_letter_reach_the_other_lodger() -> Verdict {
+fn a_letter_reaches_its_lodger_however_the_clocks_differ() -> Verdict {
     for skew_ms in [5_i64, 20, 100, -5, -20, -100] {
         let beyond_ms = 2 * skew_ms.abs() + 2;
-        for gap_ms in [beyond_ms, -beyond_ms] {
+        for gap_ms in [beyond_ms, -beyond_ms, 0, -1] {
             assert!(reaches_its_lodger(skew_ms, gap_ms)?, "with clocks off by {skew_ms} ms, and a gap of {gap_ms} ms");
         }
-        // Within it, one of the two gets the letter, once.
-        reaches_its_lodger(skew_ms, if skew_ms > 0 { 0 } else { -1 })?;
     }
     Ok(())
 }
 
-/// As [`reaches_its_lodger`], but all clocks are right. Packets to the node `late` take the first of the `lags_ms`, and those from it the
+#[test]
+fn a_letter_passes_a_namesake_though_all_clocks_are_set_back_before_that_comes() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    (0..7).for_each(|node| inn.cluster.skew_clock(node, 9000));
+    inn.run_for(ms(3000))?;
+    inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+    post(&mut inn, 10, 0, 1)?;
+    (0..7).for_each(|node| inn.cluster.skew_clock(node, 0));
+    inn.run_for(ms(7000))?;
+    turn(&mut inn, 20, 1, 2)?;
+    inn.release_all();
+    inn.run_for(ms(5000))?;
+    assert_eq!([letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?].map(|[got, _]| got), [vec![10], vec![]]);
+    Ok(())
+}
+
+/// Has the first chamber's shard hear nothing of who lives in the second, and deliver nothing there.
+fn cut_off_letters(inn: &mut Stage) {
+    inn.cluster.hold(|packet| {
+        is_follow_up(packet, 0, 1) || (packet.from, packet.to) == (0, 1) && carries!(packet, BetweenShards::Binding(_))
+    });
+}
+
+/// Has the first chamber alone send a letter to the second, and returns how long that took.
+fn post_alone(inn: &mut Stage, id: u64, meant_for: u64) -> Result<Duration, Violation> {
+    let began = inn.cluster.time();
+    ask::<Value>(inn, InnEvent::Post(id, 0, 1, meant_for))?;
+    Ok(inn.cluster.time() - began)
+}
+
+#[test]
+fn a_letter_whose_receiver_was_not_told_in_time_comes_back_from_a_namesake_whatever_the_clocks_say() -> Verdict {
+    for (skew_ms, victim) in [(0, None), (9000, None), (3_600_000, None), (0, Some(0)), (0, Some(1)), (0, Some(6))] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        (0..7).for_each(|node| inn.cluster.skew_clock(node, skew_ms));
+        inn.run_for(ms(12_000))?;
+        cut_off_letters(&mut inn);
+        post_alone(&mut inn, 10, 1)?;
+        (0..7).for_each(|node| inn.cluster.skew_clock(node, 0));
+        inn.run_for(ms(12_000))?;
+        turn(&mut inn, 20, 1, 2)?;
+        // The change is witnessed, and the sender's shard hears of that.
+        inn.run_for(ms(35_000))?;
+        victim.inspect(|&node| inn.cluster.kill(node));
+        inn.release_all();
+        inn.run_for(ms(5000))?;
+        assert_eq!((&letters_of(&mut inn, 20)?[0], &letters_of(&mut inn, 0)?[1]), (&vec![], &vec![10]));
+    }
+    Ok(())
+}
+
+#[test]
+fn such_a_letter_reaches_a_lodger_who_is_known_to_have_come_before_it() -> Verdict {
+    for serial in [1, 20] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        if serial == 20 {
+            turn(&mut inn, 20, 1, 2)?;
+            inn.run_for(ms(35_000))?;
+        }
+        cut_off_letters(&mut inn);
+        post_alone(&mut inn, 10, serial)?;
+        inn.release_all();
+        inn.finish()?;
+        assert_eq!(letters_of(&mut inn, serial)?[0], [10]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_silent_shard_holds_up_only_the_first_reply_and_is_asked_again_once_it_answers() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    assert!(post_alone(&mut inn, 10, 1)? < ms(30));
+    inn.run_for(ms(100))?;
+    cut_off_letters(&mut inn);
+    assert!((ms(100)..ms(150)).contains(&post_alone(&mut inn, 11, 1)?));
+    for id in [13, 14, 16] {
+        inn.run_for(ms(900))?;
+        assert!(post_alone(&mut inn, id, 1)? < ms(30));
+    }
+    inn.release_all();
+    inn.run_for(ms(3000))?;
+    turn(&mut inn, 20, 1, 2)?;
+    post_alone(&mut inn, 17, 20)?;
+    inn.finish()?;
+    assert_eq!(
+        [letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?].map(|[got, _]| got),
+        [vec![10, 11, 13, 14, 16], vec![17]]
+    );
+    Ok(())
+}
+
+/// As [`reaches_its_lodger`], but all clocks are right, and the letter may come back instead. Packets to the node `late` take the first of the `lags_ms`, and those from it the
 /// second, from before that node starts or only later. Each shard has one replica, so that no commit waits for a packet.
-fn reaches_its_lodger_with_lag(
+fn misses_the_other_lodger_with_lag(
     late: usize,
     lags_ms: [u64; 2],
     is_from_the_start: bool,
@@ -170,13 +260,15 @@ fn reaches_its_lodger_with_lag(
     inn.run_for(ms(gap_ms.unsigned_abs()))?;
     let began = inn.cluster.time();
     act(&mut inn, 1 - first, steps[1 - first])?;
-    assert!(inn.cluster.time() - began < ms(50), "the second step has waited for a late packet");
+    let patience = ms(if gap_ms < 0 { 150 } else { 50 });
+    assert!(inn.cluster.time() - began < patience, "the second step has waited for a late packet");
     inn.release_all();
     inn.run_for(ms(3000))?;
     (0..7).for_each(|from| (0..7).for_each(|to| inn.cluster.set_lag(from, to, ms(0))));
     let ([former, _], [newcomer, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
-    assert_eq!([former, newcomer.clone()].concat(), [10], "exactly one of the two gets it");
-    Ok(newcomer.is_empty() == (gap_ms > 0))
+    let [_, returned] = letters_of(&mut inn, 0)?;
+    assert_eq!([&former[..], &newcomer, &returned].concat(), [10], "it ends once");
+    Ok(if gap_ms > 0 { newcomer } else { former }.is_empty())
 }
 
 #[test]
@@ -185,7 +277,7 @@ fn late_packets_lead_no_letter_to_the_other_lodger() -> Verdict {
         for lags_ms in [[250, 0], [0, 250], [250, 250]] {
             for (is_from_the_start, gap_ms) in [(false, 3), (false, -3), (true, 3), (true, -3)] {
                 let case = format!("n{late}, {lags_ms:?}, from the start: {is_from_the_start}, a gap of {gap_ms} ms");
-                assert!(reaches_its_lodger_with_lag(late, lags_ms, is_from_the_start, gap_ms)?, "{case}");
+                assert!(misses_the_other_lodger_with_lag(late, lags_ms, is_from_the_start, gap_ms)?, "{case}");
             }
         }
     }
