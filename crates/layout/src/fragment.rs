@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The version of the form of a part's cells. The command converts those of earlier ones as it reads them.
-pub const LAYOUT: u32 = 7;
+pub const LAYOUT: u32 = 8;
 /// A chunk is imported by one event, so it is small, and has few pages.
 pub const CHUNK_BYTES: usize = 128 << 10;
 

@@ -12,10 +12,10 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "10";
+const FORMAT: &str = "11";
 /// A directory of these formats gets the new number, so that no older build changes it afterwards. All that it holds stays
 /// readable. The log's recovery converts a log of format 4, which it knows by its record of flushes.
-pub(crate) const EARLIER_FORMATS: [&str; 6] = ["4", "5", "6", "7", "8", "9"];
+pub(crate) const EARLIER_FORMATS: [&str; 7] = ["4", "5", "6", "7", "8", "9", "10"];
 /// All that belongs in a data directory, without extensions.
 const CONTENTS: [&str; 11] = [
     "lock",

@@ -11,6 +11,9 @@ use crate::cells::{self, Origin};
 use crate::retry_records;
 use crate::tails::Tails;
 
+/// Later layouts only have further kinds of cell and of addressee, so the cells of this one need no change.
+const FIRST_WITH_VERSIONS: u32 = 7;
+
 /// Turns the chunks of one backup into those of today's layout.
 pub struct BackupUpgrade {
     layout: u32,
@@ -30,7 +33,7 @@ impl BackupUpgrade {
 
     /// The chunks that stand for the next one. There are several where a long value ends.
     pub fn convert(&mut self, parts: Vec<Part>) -> Result<Vec<Vec<Part>>, String> {
-        if self.layout == LAYOUT {
+        if self.layout >= FIRST_WITH_VERSIONS {
             return Ok(vec![parts]);
         }
         let mut chunks = vec![Vec::new()];
