@@ -5,6 +5,7 @@ mod bench;
 mod capacity;
 mod damage;
 mod dead_letter_counts;
+mod eras;
 mod full_disks;
 mod heat;
 mod large_views;
