@@ -35,6 +35,8 @@ pub(crate) enum Clause {
     Allowed,
     /// The run has attached each parcel where that was bound for.
     NotDiverted,
+    /// It has bound each follow-up that it has sent.
+    AllBound,
     /// It has left nothing in the job.
     StillBlank,
     /// The disks take an event of its size.

@@ -154,7 +154,7 @@ impl Executor {
         let (Parts { core, background, .. }, Ok(bytes) | Err(bytes)) = (&mut *parts, outcome);
         let (footprint, job) = (&*self.runner.footprint, &mut *self.blank);
         let may_finish = Clause::NotDiverted.holds(footprint.diverted.is_empty())
-            && footprint.open_sendings.is_empty()
+            && Clause::AllBound.holds(footprint.open_sendings.is_empty())
             && Clause::StillBlank.holds(job.is_blank())
             && Clause::SmallEvent
                 .holds(footprint.spent.stored_bytes().saturating_add(bytes.len()) <= core.log_limits.event_bytes)

@@ -14,7 +14,7 @@ use crate::{Growth, LogLimits, Predecessor, Quarantine, fingerprint_of_player};
 const FORBIDDEN: usize = 13;
 
 /// `write` stores so many bytes, and `reply` returns them. `stray` takes a new child to another name than it was bound for, and
-/// `shuttle` renames one that has just sent a follow-up. Any other event needs a context.
+/// `shuttle` renames one that has just sent a follow-up. `post` sends one to an unused address. Any other event needs a context.
 struct App;
 
 impl Application for App {
@@ -35,11 +35,12 @@ impl Application for App {
         let (old, new) = (format!("old{number}"), format!("new{number}"));
         match method {
             "reply" => return Ok(vec![0; number]),
+            "post" => scope.send(&home().child("kind", "nobody").unwrap(), "reply", vec![0], false),
             "write" => scope.put(FieldId::of("field"), &args.bytes, &vec![0; number]),
             "stray" | "shuttle" => {
                 scope.create_child("kind", &old);
                 if let ("shuttle", Reach::Here(child)) = (method, scope.reach_child("kind", &old)) {
-                    child.send(&home(), "reply", vec![0], false);
+                    child.send(&Path::root(), "reply", vec![0], false);
                 }
                 let bound_for = home().child("kind", if method == "stray" { "elsewhere" } else { &new }).unwrap();
                 scope.attach_child("kind", &new, &scope.detach_child("kind", &old, Some(&bound_for)).unwrap());
@@ -217,6 +218,10 @@ impl Trial {
                 request.call.to = home().child("kind", "old2").unwrap();
                 matches!(self.outcome(request), Outcome::Rejected(_, why) if why.moved_to == home().child("kind", "new2").ok())
             }
+            // Only a job asks whom a follow-up is for.
+            Clause::AllBound => {
+                matches!(self.call("post", 0), Outcome::Ok(..)) && self.engine().take_counts().straight_calls == 0
+            }
             // What it has found its context to leave behind must not be there for the next call.
             Clause::StillBlank => {
                 matches!(self.call("shuttle", 2), Outcome::Ok(..)) && self.engine().take_counts().straight_calls == 0
@@ -245,7 +250,8 @@ fn each_clause_is_missed_if_it_is_left_out() {
     let before =
         [Admitted, NoQuarantine, DiskSpace, ShortTail, RoomInBatch, NotExpired, NotEarly, NotClosed, NoBarrier];
     let of_records = [NotOpen, NoRecord, NoOtherRole, InOrder, WithinQuota, Allowed];
-    let clauses = before.into_iter().chain(of_records).chain([NotDiverted, StillBlank, SmallEvent, RoomForResult]);
+    let clauses =
+        before.into_iter().chain(of_records).chain([NotDiverted, AllBound, StillBlank, SmallEvent, RoomForResult]);
     let verdicts = clauses.map(|clause| {
         let keeps = |left_out| {
             let mut trial = Trial::new();
