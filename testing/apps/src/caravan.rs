@@ -48,8 +48,13 @@ pub struct Diary {
     pub sent: Vec<(usize, Letter)>,
     /// The ids of the letters that it has got.
     pub received: Vec<u64>,
-    /// The ids of the letters that it has taken back, each with the code of its rejection.
+    /// The ids of the letters that it has taken back, each with the [reason] for its rejection.
     pub returned: Vec<(u64, String)>,
+}
+
+/// The code of a rejection, or `in_doubt` for that of a letter whose receiver was not known in time.
+pub fn reason<'a>(code: &'a str, message: &str) -> &'a str {
+    if message.contains("could not be asked at the sending") { "in_doubt" } else { code }
 }
 
 /// The root.
@@ -231,7 +236,8 @@ impl Rider {
 
     #[on_rejected(Rider::receive)]
     fn take_back(&self, undelivered: &Undelivered, letter: Letter) -> Result<(), Refusal> {
-        self.diary.update(|diary| diary.returned.push((letter.id, undelivered.rejection().code.to_string())));
+        let why = reason(&undelivered.rejection().code, &undelivered.rejection().message);
+        self.diary.update(|diary| diary.returned.push((letter.id, why.to_owned())));
         if letter.fallback == Fallback::Fail { Err(Refusal::Unwanted) } else { Ok(()) }
     }
 }

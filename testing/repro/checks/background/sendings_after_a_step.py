@@ -4,7 +4,6 @@ import json
 import time
 
 import lab
-import marks
 from lab import check, poll, require
 from support.record_world import FLAGS, LEAVE, NAMESAKE, NEW, OLD, open_world, run
 from support.shifted_clocks import environment, shift_clock
@@ -15,7 +14,6 @@ PAYMENT = ["send", OLD, "coin", [["add", 1], ["fill", 100, 4100, 0], ["clear"]]]
 
 
 @check
-@marks.open_bug("ledger-1")
 def ledger_namesake_after_a_clock_is_set_right(control):
     """P91, P35. Five nodes, none of which fails, and no packet is late. The clock of the sender's node is a second
     ahead, and is set right. A second later, with all clocks equal, one event sends 1,500 coins to `x`. 200 ms after its

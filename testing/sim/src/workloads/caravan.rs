@@ -201,7 +201,8 @@ impl Workload for Caravan {
         for letter in kept {
             let id = letter["args"]["letter"]["id"].as_u64();
             let id = id.ok_or_else(|| Violation::new("follow_ups", format!("{letter} is no letter")))?;
-            ends.entry(id).or_default().push(End::Kept(letter["code"].as_str().unwrap_or_default()));
+            let [code, message] = ["code", "message"].map(|member| letter[member].as_str().unwrap_or_default());
+            ends.entry(id).or_default().push(End::Kept(loom_test_apps::caravan::reason(code, message)));
         }
 
         for diary in &diaries {
@@ -219,7 +220,12 @@ impl Workload for Caravan {
                     }
                     End::Received { .. } => {}
                     End::Returned(code) | End::Kept(code) => {
-                        let is_right = code == "asleep" || (may_have_forgotten && code == "no_such_context");
+                        let has_been_there = |it: &&Diary| it.visited.iter().any(|at| at.path() == letter.to.path());
+                        let is_right = match code {
+                            "no_such_context" => may_have_forgotten,
+                            "in_doubt" => may_have_forgotten || diaries.iter().filter(has_been_there).count() > 1,
+                            _ => code == "asleep",
+                        };
                         demand("follow_ups", is_right, || format!("letter {id} was rejected with {code}"))?;
                     }
                 }

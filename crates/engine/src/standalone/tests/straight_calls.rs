@@ -81,7 +81,7 @@ impl Trial {
     fn new() -> Self {
         let mut trial = Self { world: Standalone::with_layout(Arc::new(App), 1_000_000, Layout::Together), clients: 0 };
         settle(&mut trial.world);
-        for event in ["reply", "write", "stray", "shuttle"] {
+        for event in ["reply", "write", "stray", "shuttle", "post"] {
             let mut request = trial.request(event, 1);
             request.caller = Caller::new("earlier", Role::Operator);
             assert!(matches!(trial.outcome(request), Outcome::Ok(..)));
