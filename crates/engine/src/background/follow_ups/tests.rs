@@ -152,3 +152,17 @@ fn a_garbled_trace_of_an_earlier_context_is_damage_and_not_its_absence() {
         assert!(Damage::unless_found(&inhabited(&[(key, &[9])]), look).is_err(), "{key:?}");
     }
 }
+
+/// It carries only a date, which a fast clock has put after the change.
+#[test]
+#[should_panic(expected = "K218")]
+fn a_follow_up_of_an_earlier_release_passes_a_namesake_though_its_date_is_ahead() {
+    let (mut cells, path) = (inhabited(&[]), "/room:x".parse().unwrap());
+    replace(&mut cells);
+    let is_sent_on = |unix_ms| {
+        let sent = Postmark { event: 2, shard: 1, clock: 1, unix_ms, ..Postmark::default() };
+        matches!(receiver(&cells, &path, &Addressee::AsOf(Box::new(sent)), 1000), Receiver::Moved(_))
+    };
+    assert!(is_sent_on(3));
+    assert!(is_sent_on(5), "K218");
+}
