@@ -140,6 +140,7 @@ impl Run {
             | CellKind::DeadLetterShare
             | CellKind::Doubt
             | CellKind::Succession
+            | CellKind::ChangeOfHands
             | CellKind::OrphanedTaskBytes
             | CellKind::Pristine
             | CellKind::Field => None,
