@@ -739,6 +739,14 @@ impl EventFacts {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Destinations(pub BTreeMap<u64, Path>);
 
+/// A parcel was attached elsewhere than the forwarding addresses say that its run has left. See [`Destinations`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Diversion {
+    pub fingerprint: u64,
+    pub bound_for: Path,
+    pub attached_at: Path,
+}
+
 /// One call of one job, at the shard that made it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CallRef {
@@ -792,8 +800,7 @@ pub struct Returned {
     pub spent: Spent,
     /// The wrapping sum of the fingerprints of the parcels that the call has detached, less those that it has attached.
     pub loose_parcels: u64,
-    /// See [`Destinations`].
-    pub diverted: Vec<(u64, Path)>,
+    pub diverted: Vec<Diversion>,
     pub partly_read: PartlyRead,
     /// The addresses and places of the follow-ups that the call has sent, and could not bind.
     pub open_sendings: Vec<(Path, Place)>,

@@ -192,11 +192,12 @@ impl<C> Cx<C> {
 
 impl<C: Root> Cx<C> {
     /// Creates a context with a unique name at `address`, or returns `None` if a context of its kind has that name, under
-    /// any owner. If the owner is missing, the event is rejected with `no_such_context`.
+    /// any owner. If the owner is missing, the event is rejected with `no_such_context`. If it has no `Children` field for
+    /// the kind, the handler fails.
     ///
     /// This uses none of the root's state, so give the event the new context's owner as its `home`. A deleted context's name
     /// is free for every later event, which may wait a moment for it. The deleting event itself still finds it taken.
     pub fn create_unique<T: Unique>(&self, address: &Address<T>) -> Option<Ref<T>> {
-        unique::create::<T>(&self.scope, address.path()).map(T::reference)
+        unique::create::<C, T>(&self.scope, address.path()).map(T::reference)
     }
 }

@@ -2,7 +2,7 @@
 
 use loom_protocol::Path;
 
-use crate::finding::leads::{Holder, Search};
+use crate::finding::leads::Search;
 use crate::link::Link;
 use crate::{Address, Cx, Name, Ref, Root, Unique};
 
@@ -18,9 +18,6 @@ impl<C: Root> Cx<C> {
     /// The present address of that context.
     pub fn address_of<T: Unique>(&self, name: &Name) -> Option<Address<T>> {
         let wanted = Path::root().child(T::KIND, name).expect("both parts are names");
-        match (Search { wanted, is_claim: false }).holder(&self.scope) {
-            Holder::At(path) => Some(Address::trusted(path)),
-            Holder::Absent | Holder::Nobody => None,
-        }
+        Search { wanted, is_claim: false }.holder(&self.scope).map(Address::trusted)
     }
 }

@@ -92,7 +92,6 @@ impl Post for Condition<'_> {
 /// Runs [`RETIRE`] at the owner of a `C`.
 pub(crate) fn retire<C: Context>(owner: &Scope, retirement: Retirement) -> Invocation {
     let Retirement { child, condition, args, tenure } = retirement;
-    owner.begin(false);
     let name = child.last().map_or("", |(_, name)| name);
     let asker = owner.child(C::KIND, name).filter(|child| tenure.is_none_or(|it| it == owner.tenure_of(child)));
     let holds = match asker.map(|child| Link::new(owner, child)) {

@@ -8,13 +8,14 @@
 use loom_engine::{CallKind, Scope};
 use loom_protocol::{Path, Payload};
 
-use crate::Context;
-use crate::context::mark_created;
+use crate::context::{FieldVisitor, enter, mark_created};
 use crate::encoding::{decode_arguments, encode};
-use crate::finding::leads::{Holder, Search};
+use crate::finding::leads::Search;
 use crate::finding::{self, About};
 use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
+use crate::wrong_build::fail;
+use crate::{Context, Root};
 
 /// A type of context whose names are unique. Written by `#[loom::context(unique)]`.
 ///
@@ -49,17 +50,16 @@ pub trait Unique: Context {}
 /// Asks an owner on another shard to create a child whose name has been taken for it.
 pub(crate) const ADOPT: &str = "loom.adopt";
 
-/// A deletion usually reaches the directory within a few commits.
-const WAIT_MS: u32 = 20;
-
 /// Takes the name at the end of `path`, and creates a `T` there. `None` if the name is taken.
-pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
+pub(crate) fn create<R: Root, T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
     let owner = path.parent().expect("the root is not unique among others");
+    let kinds = Vec::from_iter(path.segments().map(|(kind, _)| kind));
+    let adopt = Descent::from::<R>(&kinds).unwrap_or_else(|(owner, kind)| {
+        fail(root, format_args!("{path} can't be created: give `{owner}` a `Children` field for the kind `{kind}`"))
+    });
     if !finding::claim(root, path) {
-        if matches!(Search { wanted: path.clone(), is_claim: true }.holder(root), Holder::Nobody) {
-            let name = finding::key_of(path);
-            root.come_back_later(format!("the directory of names has yet to hear what has become of {name}"), WAIT_MS);
-        }
+        // This waits if the holder has been deleted.
+        Search { wanted: path.clone(), is_claim: true }.holder(root);
         return None;
     }
     let is_new = match Link::new(root, root.reach(&owner)) {
@@ -76,13 +76,42 @@ pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
     Some(child)
 }
 
-fn adopt(owner: &Scope, child: &Path) -> bool {
+/// [`adopt`] for the type of a path's owner, or else the type and the kind at which the fields end.
+type Adopter<'a> = Result<fn(&Scope, &Path) -> bool, (&'static str, &'a str)>;
+
+/// Follows the fields down the kinds of a path. Whatever changes an owner or deletes it finds its descendants in the same way, so
+/// nothing may be created to which they don't lead.
+struct Descent<'a> {
+    kinds: &'a [&'a str],
+    found: Adopter<'a>,
+}
+
+impl<'a> Descent<'a> {
+    fn from<C: Context>(kinds: &'a [&'a str]) -> Adopter<'a> {
+        let mut descent = Self { kinds, found: Err((std::any::type_name::<C>(), kinds[0])) };
+        C::each_field(&mut descent);
+        descent.found
+    }
+}
+
+impl<C: Context> FieldVisitor<C> for Descent<'_> {
+    fn children<T: Context>(&mut self, _: &'static str) {
+        match self.kinds {
+            [kind] if *kind == T::KIND => self.found = Ok(adopt::<C>),
+            [kind, rest @ ..] if *kind == T::KIND => self.found = Self::from::<T>(rest),
+            _ => {}
+        }
+    }
+}
+
+fn adopt<O: Context>(owner: &Scope, child: &Path) -> bool {
+    enter::<O>(owner);
     child.last().is_some_and(|(kind, name)| owner.create_child(kind, name))
 }
 
 /// Runs [`ADOPT`].
-pub(crate) fn adopt_for_root(owner: &Scope, args: &Payload) -> Invocation {
+pub(crate) fn adopt_for_root<O: Context>(owner: &Scope, args: &Payload) -> Invocation {
     let About { path } = decode_arguments(args)?;
     owner.begin(false);
-    Ok(Ok(encode(&adopt(owner, &path))))
+    Ok(Ok(encode(&adopt::<O>(owner, &path))))
 }
