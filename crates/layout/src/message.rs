@@ -920,11 +920,20 @@ pub struct Seal {
     pub charges: Vec<(ByteBuf, u64)>,
 }
 
+/// Who has made a rejection. An application's codes may be any, so the code does not tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rejecter {
+    /// The event's method has returned it.
+    Method,
+    /// Loom has ended the event, whatever its handlers would have done: one has failed, say, or called a missing context.
+    Loom,
+}
+
 /// Why a method gave no result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Failure {
     /// The event takes its place in the order and changes nothing.
-    Rejected(Rejection),
+    Rejected(Box<Rejection>, Rejecter),
     /// The method never started: it is unknown, or its arguments are malformed. Or it was undone, for want of room for its tasks,
     /// or of a later build that is being rolled out.
     Refused(CallError),
@@ -934,6 +943,13 @@ pub enum Failure {
     /// This build can't run the method, though another might: it can't read the state, say, or a watchdog quarantined
     /// the handler. A client's event is rejected with `handler_failed`. Timers and follow-ups are postponed.
     Unable(String),
+}
+
+impl Failure {
+    /// A rejection of Loom's own.
+    pub fn by_loom(rejection: Rejection) -> Self {
+        Self::Rejected(Box::new(rejection), Rejecter::Loom)
+    }
 }
 
 /// What an operator wants done with dead letters.

@@ -1,4 +1,5 @@
-//! What becomes of a timer whose handler fails, so that a bug in the application loses none of its work.
+//! What becomes of a timer whose event Loom rejects, as when its handler fails or calls a missing context, so that a bug in the
+//! application loses none of its work.
 //!
 //! A timer that fires once becomes a dead letter to its own context, or stays set if that has no room for another.
 //! A repeating timer goes on, and a later event is told of the period as missed. One that never skips stays at that period.
@@ -16,11 +17,10 @@ use crate::parts::Parts;
 use crate::records::{DeadLetterTally, FollowUp, Pending, Record, Ties, Timer};
 use crate::state::{Slot, State};
 
-/// Why the job's timer must be tried again, if it has one that has failed. The run has spent the timer, and not yet committed.
-pub(super) fn reason_to_stay(state: &State, job: &Job, slot: Slot, why: &Rejection) -> Option<&'static str> {
+/// Why the job's timer must be tried again, if it has one and Loom has rejected its event. The run has spent the timer, and not yet committed.
+pub(super) fn reason_to_stay(state: &State, job: &Job, slot: Slot) -> Option<&'static str> {
     let (Origin::Timer(entry), page) = (&job.origin, state.records(slot)) else { return None };
     match page.read::<Timer>(&entry.cell()) {
-        _ if why.code != "handler_failed" => None,
         Some(next) => next.never_skips.then_some("its timer skips no period"),
         None => (DeadLetterTally::of(page).bytes >= limits::DEAD_LETTER_BYTES)
             .then_some("its context has too many dead letters"),

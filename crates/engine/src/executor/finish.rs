@@ -11,7 +11,7 @@ use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
-use crate::message::{AdminOp, Failure, IntentRef, Mode, PrepareResult, Response, Returned};
+use crate::message::{AdminOp, Failure, IntentRef, Mode, PrepareResult, Rejecter, Response, Returned};
 use crate::parts::Parts;
 use crate::records::Redirect;
 use crate::scheduling::commit_latency::time_to_send;
@@ -25,17 +25,18 @@ impl Executor {
         slot: Slot,
         result: Result<Vec<u8>, Failure>,
     ) {
+        let by = if let Err(Failure::Rejected(_, by)) = &result { *by } else { Rejecter::Loom };
         let result = match result {
             Ok(result) => Ok(result),
-            Err(Failure::Rejected(rejection)) => Err(rejection),
+            Err(Failure::Rejected(rejection, _)) => Err(rejection),
             Err(Failure::Outdated) => unreachable!("the event is run again instead"),
-            Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
+            Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason).into()),
             // It has waited for a later build, and must get an outcome before it expires, as must its client's later calls.
             Err(Failure::Refused(error))
                 if error.code == ErrorCode::Unavailable
                     && matches!(&job.origin, Origin::Call(call) if parts.core.is_half_expired(call.id.at)) =>
             {
-                Err(Rejection::new("handler_failed", error.message))
+                Err(Rejection::new("handler_failed", error.message).into())
             }
             Err(Failure::Refused(error)) => {
                 // A later leader with another build may have applied the call. The commit proves that there is none.
@@ -79,13 +80,15 @@ impl Executor {
                 if matches!(&job.origin, Origin::Call(call) if call.addressee.is_some()) {
                     sign(&mut rejection, parts.core.state.records(slot), &job.to);
                 }
-                Outcome::Rejected(stamp, Box::new(rejection))
+                Outcome::Rejected(stamp, rejection)
             }
         };
         if let Outcome::Rejected(_, why) = &outcome
-            && why.code == "handler_failed"
+            && by == Rejecter::Loom
         {
-            self.note_failure(&mut parts.core, &job, why);
+            if is_failure(why, by) {
+                self.note_failure(&mut parts.core, &job, why);
+            }
             if let Origin::Timer(entry) = &job.origin {
                 failed_timers::keep(parts, &job, slot, entry, why);
             }
@@ -120,7 +123,7 @@ impl Executor {
                 }
             }
             (Origin::Timer(timer), Outcome::Rejected(_, why)) => {
-                if why.code != "handler_failed" {
+                if !is_failure(why, by) {
                     tracing::warn!(context = %job.to, timer = timer.name(), method = %job.method, code = %why.code, why.message, "a timer's event was rejected");
                 }
                 core.counts.timers_rejected += 1;
@@ -242,6 +245,11 @@ impl Executor {
         answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards, at, has_tables })));
         self.retire(parts, job);
     }
+}
+
+/// Whether a rejection is logged and counted as a handler's failure.
+pub(super) fn is_failure(why: &Rejection, by: Rejecter) -> bool {
+    by == Rejecter::Loom && why.code == "handler_failed"
 }
 
 /// The commit proves that this engine still led its shard at the cut.

@@ -42,7 +42,7 @@ pub(super) fn has_capacity_for_record(parts: &mut Parts, job: &Job, home: Slot, 
     let Origin::Call(call) = &job.origin else { return true };
     let bytes = match result {
         Ok(result) => result.len(),
-        Err(Failure::Rejected(rejection)) => layout::encode(rejection).len(),
+        Err(Failure::Rejected(rejection, _)) => layout::encode(rejection).len(),
         Err(Failure::Unable(reason)) => reason.len(),
         Err(Failure::Refused(_) | Failure::Outdated) => return true,
     };

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::arrival::kind_of;
 use crate::costs::{Costs, Trigger};
-use crate::message::Failure;
+use crate::message::{Failure, Rejecter};
 use crate::retry_records::{KnownKeys, MAX_STRINGS};
 use crate::run::{Application, Footprint};
 use crate::state::layout::CHILD;
@@ -151,8 +151,8 @@ impl Plans {
     ) {
         let Some(event) = &self.wanted else { return };
         let (kind, place) = (kind_of(event), self.place_of(kind_of(event), event));
-        // Any name at all is rejected so where no context is.
-        let is_real = matches!(result, Err(Failure::Rejected(why)) if why.code != "no_such_context");
+        // Loom rejects any name at all where no context is.
+        let is_real = matches!(result, Err(Failure::Rejected(_, Rejecter::Method)));
         let Some(event) = self.wanted.take_if(|_| result.is_ok() || (is_real && place == NONE)) else { return };
         let plan = Plan::of(event, state, home, args, footprint);
         match self.get_mut(place) {

@@ -23,5 +23,5 @@ pub(super) fn give_up(core: &Core, job: &Job, slot: Slot, failure: &mut Failure)
         Origin::Timer(_) => "handler_failed",
         _ => METHOD_REMOVED,
     };
-    *failure = Failure::Rejected(Rejection::new(code, std::mem::take(&mut error.message)));
+    *failure = Failure::by_loom(Rejection::new(code, std::mem::take(&mut error.message)));
 }

@@ -13,7 +13,7 @@ use crate::arrival::Arrival;
 use crate::clauses::Clause;
 use crate::core::{Core, Growth};
 use crate::job::{CallOrigin, Job, Origin};
-use crate::message::{Failure, Purpose, Request, Response};
+use crate::message::{Failure, Purpose, Rejecter, Request, Response};
 use crate::parts::Parts;
 use crate::retry_records::{self, Known};
 use crate::run::Ending;
@@ -126,8 +126,8 @@ impl Executor {
                     Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes }),
                 );
             }
-            Some(Ending::Finished(Err(Failure::Rejected(why)))) => {
-                self.reject_straight(parts, arrival, (home, began), why)
+            Some(Ending::Finished(Err(Failure::Rejected(why, by)))) => {
+                self.reject_straight(parts, arrival, (home, began), (why, by))
             }
             ending => self.go_on_as_job(parts, arrival, (home, began), ending),
         }
@@ -138,14 +138,20 @@ impl Executor {
     }
 
     #[inline(never)]
-    fn reject_straight(&mut self, parts: &mut Parts, arrival: &Arrival, (home, began): (Slot, u64), why: Rejection) {
+    fn reject_straight(
+        &mut self,
+        parts: &mut Parts,
+        arrival: &Arrival,
+        (home, began): (Slot, u64),
+        (why, by): (Box<Rejection>, Rejecter),
+    ) {
         let encoded = layout::encode(&why);
         // A failure is logged and counted.
-        if why.code != "handler_failed" && self.may_finish_straight(parts, home, Err(&encoded)) {
+        if !super::finish::is_failure(&why, by) && self.may_finish_straight(parts, home, Err(&encoded)) {
             let stamp = self.commit_straight(parts, home, Err(&encoded));
-            self.answer_straight(&mut parts.core, arrival, Outcome::Rejected(stamp, Box::new(why)));
+            self.answer_straight(&mut parts.core, arrival, Outcome::Rejected(stamp, why));
         } else {
-            self.go_on_as_job(parts, arrival, (home, began), Some(Ending::Finished(Err(Failure::Rejected(why)))));
+            self.go_on_as_job(parts, arrival, (home, began), Some(Ending::Finished(Err(Failure::Rejected(why, by)))));
         }
     }
 

@@ -56,6 +56,7 @@ mod ticks;
 mod tree;
 mod undone_runs;
 mod undone_time;
+mod unique_names;
 mod unread_parts;
 mod values;
 mod views;

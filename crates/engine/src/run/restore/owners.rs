@@ -33,7 +33,7 @@ impl Scope {
 
     pub(super) fn link(&self, link: Link, application: &dyn Application) -> Result<Vec<u8>, Failure> {
         if ![backup::ADOPT, backup::REJOIN].contains(&link.event.as_str()) {
-            return Err(Failure::Rejected(malformed("that event lists no child")));
+            return Err(Failure::by_loom(malformed("that event lists no child")));
         }
         let send = |to: &Path, method: &str, args: Payload| match self.reach(to) {
             Reach::Here(owner) => owner.restore(method, &args, application),
@@ -41,7 +41,7 @@ impl Scope {
         };
         for (path, &expected) in &link.owners {
             let answer = Payload { encoding: Encoding::Binary, bytes: send(path, backup::OWNER, result(&()))? };
-            if !arguments::<Owner>(&answer).map_err(Failure::Rejected)?.fits(expected) {
+            if !arguments::<Owner>(&answer).map_err(Failure::by_loom)?.fits(expected) {
                 return Ok(result(&false).bytes);
             }
         }

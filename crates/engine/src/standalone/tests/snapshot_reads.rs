@@ -21,6 +21,6 @@ fn a_missing_context_has_not_gone_where_it_went_after_the_cut() {
     commit(&mut world, "pass_through", 0);
 
     let returned = branch(&mut world, (attempt, Mode::Snapshot(stamp)), &"/kind:passing".parse().unwrap(), "read", 0);
-    let Err(Failure::Rejected(rejection)) = returned.result else { panic!("the context was found") };
+    let Err(Failure::Rejected(rejection, _)) = returned.result else { panic!("the context was found") };
     assert_eq!((&*rejection.code, rejection.moved_to), ("no_such_context", None));
 }

@@ -138,7 +138,7 @@ fn commit_if_expected(
     let result = Payload { encoding: Encoding::Binary, bytes: application.invoke(scope, method, args)? };
     let values: Vec<u64> = result.to_value().expect("every event returns numbers");
     if EXPECTED.with_borrow(|expected| expected.as_ref() != Some(&values)) {
-        return Err(Failure::Rejected(Rejection::new("unexpected", format!("{values:?}"))));
+        return Err(Failure::by_loom(Rejection::new("unexpected", format!("{values:?}"))));
     }
     Ok(result.bytes)
 }
