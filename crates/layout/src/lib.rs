@@ -18,6 +18,7 @@
 pub mod addressee;
 #[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]
 pub mod departure;
+pub mod directory;
 #[expect(missing_docs, reason = "many of its items are public only so that `loom-engine` can use them")]
 pub mod expiry;
 pub mod fact;

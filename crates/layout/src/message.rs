@@ -173,6 +173,11 @@ pub enum BetweenShards {
     /// Asks for `Absorbed`, in case that was lost.
     QueryLeftover(Box<LeftoverQuery>),
 
+    /// Asks the shard of an address's owner whether the directory of names has heard of the departures from there.
+    QueryRelisted(Box<Departed>),
+    /// It has. This is sent after commit.
+    Relisted(Box<Departed>),
+
     /// Brings the root's shared tables to every shard.
     Sharing(Box<Sharing>),
 
@@ -180,6 +185,16 @@ pub enum BetweenShards {
     Bequest(Box<Bequest>),
     /// The root shard has that shard's map up to this entry. It is sent after commit.
     Inherited(Box<Path>),
+}
+
+/// See [`BetweenShards::QueryRelisted`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Departed {
+    pub asker: ShardId,
+    pub address: Path,
+    /// It is about the forwarding addresses that are dated before this Unix ms.
+    pub before_ms: u64,
+    pub redirects: u8,
 }
 
 /// The next entries of a closed shard's map. A bequest without any is the last, and has the shard retire.

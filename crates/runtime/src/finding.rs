@@ -12,7 +12,8 @@
 //! A context whose name is not unique may be missing from the directory, until a [`walk`] or a restore lists it. So the count of its
 //! path stays between zero and one: listing it twice does no harm, and nor does striking off one that was never listed.
 //!
-//! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
+//! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`. A forwarding
+//! address stays until the directory has heard of its change, however long that takes, so some path of an entry leads to its context.
 //!
 //! A [unique](self::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does. The alias has the
@@ -25,10 +26,11 @@ pub(crate) mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loom_engine::directory::{BUCKETS, bucket, bucket_of, numbered_bucket};
 use loom_engine::{CallKind, FieldId, FindableKinds, Parcel, Reach, Scope};
 pub(crate) use loom_engine::{FIND, HERE};
 pub(crate) use loom_protocol::backup::RELIST;
-use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
+use loom_protocol::backup::{DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
 use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +53,6 @@ pub(crate) const CREATE_OWNER: &str = "loom.create_owner";
 /// Tells an alias on another shard where to forward to.
 pub(crate) const POINT: &str = "loom.point";
 
-/// Part of the stored format. A bucket takes some 4,000 names for each million findable contexts.
-const BUCKETS: u64 = 256;
 /// Starts the paths that [`in_transit`] makes. Part of the stored format.
 const IN_TRANSIT: &str = "/loom.parcel:";
 const ENTRIES: FieldId = FieldId::of("entries");
@@ -130,18 +130,6 @@ fn key((kind, name): (&str, &str)) -> String {
 
 fn key_of(path: &Path) -> String {
     path.last().map(key).unwrap_or_default()
-}
-
-pub(crate) fn bucket_of(path: &Path) -> Path {
-    bucket(&key_of(path))
-}
-
-fn bucket(key: &str) -> Path {
-    numbered_bucket(loom_units::stable_hash(key.as_bytes()) % BUCKETS)
-}
-
-fn numbered_bucket(number: u64) -> Path {
-    Path::root().child(DIRECTORY_KIND, &Name::from(number)).expect("a number is a name")
 }
 
 pub(crate) fn is_bucket(path: &Path) -> bool {

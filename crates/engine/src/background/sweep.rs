@@ -15,6 +15,7 @@ use super::follow_ups::forwarding::{self, succession};
 use super::outputs::ageing::life_of_outputs;
 use super::outputs::incarnations::{Incarnations, forget_restored_arrival, leads_to_a_context};
 use super::outputs::{Outputs, has_full_chunks};
+use super::unheard::Unheard;
 use super::witness::Witness;
 use crate::core::{Core, Growth};
 use crate::lifetime::SLIGHT_MS;
@@ -54,6 +55,7 @@ pub(crate) struct Sweep {
     activity: Moment,
     /// Whether this pass may have left something that a later one will forget.
     has_left_some: bool,
+    pub(crate) unheard: Unheard,
 }
 
 /// What one leader leaves to the next, so that the sweep goes on however short their terms are. Its clock is the time
@@ -111,6 +113,7 @@ impl Sweep {
             inherited_at: unswept_since.map(|_| now),
             activity: now,
             has_left_some: true,
+            unheard: Unheard::new(now, state.totals.clock),
         })
     }
 
@@ -177,6 +180,7 @@ impl Sweep {
     /// Lets more pages fall due, and returns whether a pass is under way. One starts every half window, until the
     /// shard has long been idle.
     pub(super) fn pace(&mut self, core: &mut Core) -> bool {
+        self.unheard.tick(core);
         let earliest_ms = core.earliest_ms();
         let (now, window) = (core.now, core.retry_window);
         let (progress, elapsed) = (&mut self.progress, now.moment - std::mem::replace(&mut self.swept_at, now.moment));
@@ -189,6 +193,7 @@ impl Sweep {
                 || now.moment - core.last_activity < since_pass_began + longest_life(window))
         {
             self.has_left_some = false;
+            self.unheard.begin_pass();
             self.pass = Some(Scan::new(&core.state, page_key(&Path::root())));
             (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
         }
@@ -226,8 +231,14 @@ impl Sweep {
                         self.loading = Some((key, since));
                         break;
                     }
-                    self.has_left_some |=
-                        sweep_page(core, (outputs, witness), reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
+                    self.has_left_some |= sweep_page(
+                        core,
+                        (outputs, witness),
+                        reclaimer,
+                        (&key, path, chunk),
+                        (self.cutoff, &self.unheard),
+                        &mut effort,
+                    );
                 }
             }
             self.pages_due -= 1;
@@ -248,7 +259,7 @@ fn sweep_page(
     (outputs, witness): (&mut Outputs, &mut Witness),
     reclaimer: &mut Reclaimer,
     (key, path, chunk): (&[u8], Path, Option<u64>),
-    cutoff: u64,
+    (cutoff, unheard): (u64, &Unheard),
     effort: &mut Effort,
 ) -> bool {
     let was_used = core.state.was_used(&path);
@@ -271,8 +282,9 @@ fn sweep_page(
     }
     let mut awaits_era = false;
     if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {
+        let cutoff_if_heard = unheard.cutoff_at(core, slot, cutoff);
         let was_in_use = leads_to_a_context(&core.state.pages[slot].cells);
-        forwarding::forget_old(&mut core.state, slot, cutoff);
+        forwarding::forget_old(&mut core.state, slot, cutoff_if_heard);
         succession::forget_old(&mut core.state, slot, cutoff);
         forget_restored_arrival(&mut core.state, slot);
         if was_in_use && !leads_to_a_context(&core.state.pages[slot].cells) {

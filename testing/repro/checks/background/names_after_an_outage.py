@@ -7,7 +7,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import lab
-import marks
 from lab import check, is_ok, poll, require
 from support.record_world import FLAGS, run
 
@@ -22,7 +21,6 @@ def away(cluster, node, home, *steps):
 
 
 @check
-@marks.open_bug("ledger-2")
 def ledger_living_heroes_are_nobody_after_an_outage(control):
     """P156. The root's shard, which has the directory of names, is down for four retry windows. At the start of that,
     300 heroes with unique names go from one room to another on a shard that runs. When the root's shard is back,

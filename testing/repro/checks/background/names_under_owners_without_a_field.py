@@ -2,14 +2,12 @@
 
 import time
 
-import marks
 from lab import Cluster, check, is_ok, outcome, poll
 
 WINDOW_S = 4
 
 
 @check
-@marks.open_bug("author-3")
 def name_under_an_owner_without_a_field_follows_it(control):
     """A sailor is `unique`, with `owner = [Ship, Boat]`. A ship has a field for its sailors, and a boat has none.
     `cx.create_unique` makes Ada on a boat, which then goes to another port. For the next five retry windows,

@@ -2,12 +2,10 @@
 
 import time
 
-import marks
 from lab import Cluster, check, poll
 
 
 @check
-@marks.open_bug("author-12")
 def timer_that_meets_a_missing_context_is_not_lost(control):
     """A timer ends a season: it pays a prize, and makes a boss by `cx.create_unique` in a lair that has been deleted
     meanwhile. Loom rejects that event, and the handler can't go on. The application has refused nothing, and "a timer

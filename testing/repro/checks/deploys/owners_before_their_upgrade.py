@@ -1,13 +1,11 @@
 """An event that changes which children a context has, before that context's upgrade has run."""
 
-import marks
 from lab import Cluster, check, require
 
 REGION = "/region:eu"
 
 
 @check
-@marks.open_bug("author-4")
 def owner_is_upgraded_before_it_gains_a_unique_child(control):
     """Three players sign up in a region, by `cx.create_unique`. The next build counts sign-ups: the region's
     `#[upgrade]` counts the accounts that it has, and `sign_up` adds one. After the rollout `loom inspect`, which "shows

@@ -1,11 +1,9 @@
 """A search by name, in the event that has attached the context elsewhere than `detach` was told."""
 
-import marks
 from lab import Cluster, check, outcome
 
 
 @check
-@marks.open_bug("studio-1")
 def named_after_attached_elsewhere(control):
     """Ada has a unique name. One event detaches her for the hall, finds its seat taken, attaches her to the annex, and
     then pays her by `cx.named`. That must find her, so the event must answer with her new address, and she must have

@@ -147,6 +147,11 @@ pub(crate) fn destinations_from(page: Records<'_>) -> impl Iterator<Item = Path>
     forwardings(page).map(|(_, left)| left.to)
 }
 
+/// When the first context left that an address still has a forwarding address for, in Unix ms. An alias has no date.
+pub(in crate::background) fn date_of_first_departure(page: Records<'_>) -> Option<u64> {
+    forwardings(page).map(|(_, left)| left.since_ms).filter(|&since_ms| since_ms != u64::MAX).min()
+}
+
 /// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
 pub(crate) fn renewed_forwardings(page: Records<'_>, now_ms: u64) -> Vec<(Key, Stored)> {
     forwardings(page).map(|(key, left)| (key.into(), left.renewed(now_ms).to_cell())).collect()
