@@ -15,6 +15,9 @@ use crate::outside::{Backup, Exchange};
 use crate::violation::{Violation, demand};
 use crate::workloads::Workload;
 
+/// No simulated clock is as far ahead.
+const LATEST_TIMER: Duration = Duration::from_hours(2 * 365 * 24);
+
 /// All of `exchanges` must have a stamp, and have ended before `now`.
 pub(crate) fn check<W: Workload>(
     workload: &W,
@@ -29,6 +32,9 @@ pub(crate) fn check<W: Workload>(
     let earlier = events.iter().zip(exchanges).filter(|(_, exchange)| is_earlier(exchange));
     let (mut events, mut exchanges): (Vec<_>, Vec<_>) = earlier.map(|(a, b)| (a.clone(), b.clone())).unzip();
     exchanges.iter_mut().for_each(|exchange| exchange.later_answers.clear());
+    // This world's time can be set beyond every late timer's, so none of them is excused.
+    let late = exchanges.iter_mut().map(|exchange| std::mem::take(&mut exchange.has_late_timers));
+    let has_late_timers = late.filter(|&is_late| is_late).count() > 0;
 
     let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
     world.let_visits_lapse();
@@ -40,10 +46,11 @@ pub(crate) fn check<W: Workload>(
         send::<IgnoredAny>(&mut world, backup::WAKE, &[&sleeper.context])?;
     }
     world.advance(W::SETTLING);
-    // The workload still demands each of the other timers and follow-ups.
-    if !exchanges.iter().any(|exchange| exchange.has_late_timers) {
-        check_nothing_is_pending(&mut world)?;
+    if has_late_timers {
+        world.jump(LATEST_TIMER);
+        world.advance(W::SETTLING);
     }
+    check_nothing_is_pending(&mut world)?;
     demand("backups", world.tries().is_empty(), || "a task was tried after a restore".into())?;
 
     let client = exchanges.iter().map(|exchange| exchange.client + 1).max().unwrap_or(0);

@@ -8,10 +8,11 @@ use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
 use loom_units::{HashMap, Moment, Random, ShardId};
 use serde_json::{Value, json};
 
+use crate::Rescued;
 use crate::cases::Cases;
 use crate::cluster::{Cluster, Notice, node_name};
 use crate::dice::{Dice, ms};
-use crate::outside::{BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber, Visitor};
+use crate::outside::{Backup, BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber, Visitor};
 use crate::plan::Shape;
 use crate::restoration;
 use crate::violation::{Violation, demand};
@@ -353,7 +354,19 @@ impl<W: Workload> Simulation<W> {
         if let Some(evidence) = self.cluster.wrong_account() {
             return Err(Violation::new("accounts", evidence));
         }
-        self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("replicas", evidence)))
+        self.cluster.divergence().map_or(Ok(()), |evidence| Err(Violation::new("replicas", evidence)))?;
+        self.check_late_timers()
+    }
+
+    /// A timer that may be late may not be lost. The run can't wait for it, so the nodes are stopped, and it must fire in the world
+    /// that their disks hold.
+    fn check_late_timers(&mut self) -> Result<(), Violation> {
+        if !self.exchanges.iter().any(|exchange| exchange.has_late_timers) || !self.is_every_outcome_known() {
+            return Ok(());
+        }
+        let Rescued { stamp, chunks, .. } = self.cluster.rescue();
+        let verdict = self.check_backup(&Backup { stamp, chunks });
+        verdict.map_err(|violation| Violation::new("timers", format!("once the late timers were due: {violation}")))
     }
 
     /// Lists every dead letter through the operator's API, a few at a time.
@@ -439,22 +452,19 @@ impl<W: Workload> Simulation<W> {
     /// After [`Self::finish`], restores and judges each backup, and returns how many. None can be judged if an event
     /// expired, since nobody knows whether that came before it.
     pub fn check_backups(&self) -> Result<u64, Violation> {
-        let is_known = self
-            .exchanges
-            .iter()
-            .all(|exchange| exchange.is_given_up() || !matches!(exchange.ending, Some((_, Outcome::Error(_)))));
-        let mut backups = self.backup_taker.iter().flat_map(|backup_taker| &backup_taker.finished).filter(|_| is_known);
-        backups.try_fold(0, |count, backup| {
-            restoration::check(
-                &self.workload,
-                backup,
-                &self.events,
-                &self.exchanges,
-                self.cluster.time(),
-                self.may_have_forgotten(),
-            )
-            .map(|()| count + 1)
-        })
+        let backups = self.backup_taker.iter().flat_map(|backup_taker| &backup_taker.finished);
+        let mut backups = backups.filter(|_| self.is_every_outcome_known());
+        backups.try_fold(0, |count, backup| self.check_backup(backup).map(|()| count + 1))
+    }
+
+    fn check_backup(&self, backup: &Backup) -> Result<(), Violation> {
+        let (now, may_have_forgotten) = (self.cluster.time(), self.may_have_forgotten());
+        restoration::check(&self.workload, backup, &self.events, &self.exchanges, now, may_have_forgotten)
+    }
+
+    fn is_every_outcome_known(&self) -> bool {
+        let is_known = |it: &Exchange| it.is_given_up() || !matches!(it.ending, Some((_, Outcome::Error(_))));
+        self.exchanges.iter().all(is_known)
     }
 
     /// Marks the events whose timers were set, or were repeated, while most of the clocks that some machine heard were far ahead.

@@ -241,6 +241,13 @@ fn the_checker_excuses_a_late_timer_only_if_fast_clocks_outvoted_the_others() ->
 }
 
 #[test]
+fn the_checker_does_not_excuse_the_loss_of_a_timer_that_may_be_late() {
+    // To the checker, one that is due in ten years is lost.
+    let lost = check_a_timer_beside_two_fast_clocks(3, 3650 * DAY_MS as u64).unwrap_err();
+    assert!(lost.to_string().contains("once the late timers were due"), "{lost}");
+}
+
+#[test]
 fn no_later_timer_is_late_if_most_clocks_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
     let mut town = town(&Shape { tolerate: 1, ..Shape::of(3) }, &[NORTH, SOUTH])?;
     town.run_for(ms(60_000))?;
