@@ -57,7 +57,7 @@ namespace Loom
         public static string FloatDigits(double value)
         {
             var digits = Digits(value);
-            return digits.IndexOf('.') >= 0 || digits.IndexOf('E') >= 0 ? digits : digits + ".0";
+            return digits.Any(it => it == '.' || it == 'E') ? digits : digits + ".0";
         }
 
         Json ReadValue(int depth)
