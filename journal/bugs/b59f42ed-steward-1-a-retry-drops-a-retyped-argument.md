@@ -1,17 +1,15 @@
-# A dead letter's retry drops what a retyped argument lacks
+# steward-1: A dead letter's retry dropped what a retyped argument lacks
 
-2027-01-10 · deploys · open
+2027-01-10 · deploys · current
 
-Found by a model that wrote none of the code, on real nodes, with no fault.
+**Who found it.** A model that wrote none of the code, on real nodes, with no fault.
 
-**How it shows.** A timer that pays `Bag { coins: 10, gems: 500 }` fails, and becomes a dead letter. No timer is pending, so the next build gives `Bag` other members,
-and declares `retired = ["pay.bag"]`, as the manual says. `loom dead-letters retry` ends with 0. The hero gets 10 coins and no gem, and the letter is gone.
-If the build renames the argument instead, the retry is refused.
+**How it showed.** A letter had `Bag { coins: 10, gems: 500 }`. A later build gave `Bag` other members, and retired the argument. The retry ended with 0, and paid 10 coins and no gem.
 
-**Promise.** `docs/recovery.md`: "A retry is also refused if a dead letter has a value for an argument that has been retired since."
+**Cause.** The retry asked only whether the argument's name was gone.
 
-**Cause.** `objection` asks `Kind::drops_argument`, which holds only if the method no longer has an argument of that name. A letter does not record which build wrote it.
+**Fix.** The stored value is held against the argument's present type, and the retry is refused if any part would be dropped or changed. That covers a letter which was returning to its sender too. See [the decision](../decisions/what-the-deploy-check-lets-in.md).
 
-**A fix for its kind.** Store with pending work how much of its method the writing build had retired, and compare that at a retry and a restore. That would end steward-2 too.
+**Tests.** `let_in_builds::a_stored_value_of_a_retired_argument_is_lost_only_if_the_build_would_change_it` in the `api` tests, and the check `retried_letter_keeps_a_retyped_argument`.
 
-**Check.** `retried_letter_keeps_a_retyped_argument`. The bug is open.
+**Cost.** None.

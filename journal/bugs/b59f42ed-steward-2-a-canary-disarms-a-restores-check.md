@@ -1,16 +1,15 @@
-# A deploy that was turned back disarms a restore's check of retired arguments
+# steward-2: A deploy that was turned back disarmed a restore's check of retired arguments
 
-2027-01-10 · backups · open
+2027-01-10 · deploys · current
 
-Found by a model that wrote none of the code, on real nodes, with no fault.
+**Who found it.** A model that wrote none of the code, on real nodes, with no fault.
 
-**How it shows.** A build that retypes and retires `pay.bag` reaches one node of three, and is turned back. The old build then sets a timer for 10 coins and 500 gems, and the world is backed up.
-A restore into the later build ends with 0, and the timer pays 10 coins and no gem. If no node has tried the later build, the restore is refused.
+**How it showed.** A build that retypes and retires `pay.bag` had reached one node, and was turned back. A later backup was restored into that build, and its timer paid 10 coins and none of 500 gems.
 
-**Promise.** `docs/recovery.md`: a restore changes nothing if the build "has retired an argument of the file's timers, follow-ups, dead letters or tasks".
+**Cause.** A retirement counted as older than the backup if any remembered build had it.
 
-**Cause.** `is_new` in `retired_since` (`crates/cli/src/backup/fit.rs`) takes a retirement for older than the backup if any remembered kind has it. By reading, a backup from amid a rollout does the same.
+**Fix.** Where a backup has values for a retired argument, each of them is held against the build's type, as for [steward-1](b59f42ed-steward-1-a-retry-drops-a-retyped-argument.md).
 
-**A fix for its kind.** That of steward-1. Short of it, count a name as old only if every build that ran at the backup had it.
+**Tests.** `let_in_builds::a_stored_value_of_a_retired_argument_is_lost_only_if_the_build_would_change_it` in the `api` tests, and the check `restored_timer_keeps_its_argument_after_a_canary`.
 
-**Check.** `restored_timer_keeps_its_argument_after_a_canary`. The bug is open.
+**Cost.** Such a restore reads its file once more.

@@ -19,6 +19,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use loom_layout::layout::FieldId;
+use loom_layout::records::{RETURNED, Undelivered};
 use loom_layout::task::TASK_FINISHED;
 use loom_protocol::schema::{Build, Field, Keeping, Kind, MemberOf, ROOT};
 use loom_protocol::{Path, Payload};
@@ -348,9 +349,14 @@ impl Builds {
         self.respelling.as_ref()
     }
 
-    /// Whether a build that runs has retired this argument, and would pass over its value.
-    pub fn drops_argument(&self, context: &Path, method: &str, argument: &str) -> bool {
-        self.retiring.iter().any(|kind| kind.name == kind_of(context) && kind.drops_argument(method, argument))
+    /// One of these stored `arguments` that a build which runs has retired, and whose value it would drop or change.
+    pub fn lost_argument(&self, context: &Path, method: &str, arguments: &Payload) -> Option<String> {
+        if method == RETURNED {
+            let Undelivered { to, event, args, .. } = arguments.to_value().ok()?;
+            return self.lost_argument(&to, &event, &args);
+        }
+        let mut kinds = self.retiring.iter().filter(|kind| kind.name == kind_of(context));
+        kinds.find_map(|kind| kind.lost_argument(method, arguments))
     }
 
     #[inline]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use loom_protocol::schema::{Build, Kind};
+use loom_protocol::schema::{Build, Kind, Sort};
 
 /// What leads to visits in one kind of context, and this build's own types don't show. What it has retired does not count.
 #[derive(Default, PartialEq)]
@@ -21,7 +21,8 @@ pub(super) fn foreign_visits(own: &Build, remembered: &[Kind]) -> BTreeMap<Strin
     let is_presence = |kind: &Kind, name: &String| kind.fields.get(name).is_some_and(|it| it.shape == "presence");
     let with_owners = |mut kinds: BTreeSet<String>| {
         while let Some((_, owner)) = pairs().find(|(own, other)| {
-            !kinds.contains(&other.name) && other.owns.difference(&own.retired).any(|child| kinds.contains(child))
+            !kinds.contains(&other.name)
+                && other.owns.iter().any(|child| kinds.contains(child) && !own.retires(Sort::Kind, child))
         }) {
             kinds.insert(owner.name.clone());
         }
@@ -34,12 +35,12 @@ pub(super) fn foreign_visits(own: &Build, remembered: &[Kind]) -> BTreeMap<Strin
     for (own, other) in pairs() {
         let visits = all.entry(other.name.clone()).or_default();
         let is_foreign =
-            |name: &&String| is_presence(other, name) && !is_presence(own, name) && !own.retired.contains(*name);
+            |name: &&String| is_presence(other, name) && !is_presence(own, name) && !own.retires(Sort::Field, name);
         visits
             .fields
             .extend(other.fields.keys().filter(is_foreign).map(|name| (name.clone(), own.fields.contains_key(name))));
         let children =
-            other.owns.difference(&own.owns).filter(|it| leading.contains(*it) && !own.retired.contains(*it));
+            other.owns.difference(&own.owns).filter(|it| leading.contains(*it) && !own.retires(Sort::Kind, it));
         visits.children.extend(children.cloned());
     }
     all.retain(|_, visits| *visits != ForeignVisits::default());

@@ -33,7 +33,7 @@ use quote::ToTokens;
 /// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
 /// | `unique` | It is findable, and no two have one name. See `Cx::create_unique` and `Cx::send_named`. | each owner has its own names |
 /// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
-/// | `retired = ["gems"]` | Fields, their members (`"bag.gems"`), kinds of children, and arguments (`"pay.coins"`) whose stored values are abandoned on purpose. | none |
+/// | `retired = ["gems"]` | Fields, their members (`"bag.gems"`), kinds of children, and arguments (`"pay.coins"`) whose stored values are abandoned on purpose. `field:`, `kind:`, `method:` or `feed:` before a name tells namesakes apart. | none |
 ///
 /// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.
 ///

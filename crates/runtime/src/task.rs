@@ -8,7 +8,8 @@ use loom_engine::{Scope, TASK_FINISHED, TaskFuture, TaskRef, TaskSpec, TryEnding
 use loom_protocol::{CallError, ErrorCode, Path, Payload};
 
 use crate::Data;
-use crate::encoding::{decode, encode, recode};
+use crate::data::recode;
+use crate::encoding::{decode, encode};
 use crate::wrong_build::check_arguments;
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.

@@ -5,8 +5,7 @@ use std::fmt::Display;
 use loom_engine::{Scope, UnknownMembers};
 use loom_protocol::{Encoding, Payload};
 
-use crate::data::{Exact, gaps};
-use crate::encoding::recode;
+use crate::data::{Exact, gaps, recode};
 
 /// Ends an event that this build can't run, naming the context. See [`loom_engine::Failure::Unable`].
 #[cold]

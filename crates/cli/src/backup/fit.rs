@@ -1,8 +1,10 @@
 //! Whether a build can take over a backup's state.
 
-use anyhow::{Result, ensure};
-use loom_engine::StoredArgument;
-use loom_protocol::schema::{Build, Difference, Kind, explain};
+use anyhow::{Result, anyhow, ensure};
+use indicatif::ProgressBar;
+use loom_client::Path;
+use loom_engine::{StoredArgument, Survey};
+use loom_protocol::schema::{Build, Difference, Sort, explain};
 
 use super::selection::Selection;
 
@@ -14,15 +16,7 @@ pub(super) fn check(build: &Build, selection: &Selection) -> Result<()> {
     let mut differences = Vec::new();
     if !ran_alone {
         differences = build.differences(kinds);
-        for (argument, path) in &survey.arguments {
-            let retired = build.kind(&argument.kind).and_then(|kind| retired_since(kind, argument, kinds));
-            differences.extend(retired.map(|name| Difference {
-                change: format!(
-                    "`{name}` is retired, but a timer, follow-up, dead letter or task of {path} has a value for it"
-                ),
-                remedy: "Restore into a build that reads it, and deploy this one once that work has ended.".into(),
-            }));
-        }
+        differences.extend(retired_arguments(build, selection)?);
     }
     for (kind, (version, path)) in &survey.versions {
         if build.kind(kind).is_some_and(|kind| kind.version < *version) {
@@ -41,14 +35,31 @@ pub(super) fn check(build: &Build, selection: &Selection) -> Result<()> {
     Ok(())
 }
 
-/// The name by which `kind` has given up what the backup has stored. Its author vouched only for the work of that day.
-fn retired_since<'a>(kind: &'a Kind, argument: &StoredArgument, earlier: &[Kind]) -> Option<&'a String> {
-    kind.methods.get(&argument.method)?;
-    let is_gone = kind.drops_argument(&argument.method, &argument.name);
-    let place = format!("{}.{}", argument.method, argument.name);
-    let is_new = |name: &String| !earlier.iter().any(|old| old.name == kind.name && old.retired.contains(name));
-    kind.retired.iter().find(|&name| {
-        let is_within = name.strip_prefix(&place).is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']));
-        (is_within || *name == argument.method) && (is_gone || is_new(name))
-    })
+/// The arguments that `build` has given up, and the backup has stored. Its author vouched only for the work of that day.
+fn retired_arguments(build: &Build, selection: &Selection) -> Result<Vec<Difference>> {
+    let mut retired = Vec::new();
+    for (argument, path) in &selection.survey.arguments {
+        let kind = build.kind(&argument.kind).filter(|kind| kind.methods.contains_key(&argument.method));
+        let names = kind.into_iter().flat_map(|kind| kind.names_retiring(&argument.method, &argument.name));
+        retired.extend(names.map(|name| (name, argument, path)));
+    }
+    if retired.is_empty() {
+        return Ok(Vec::new());
+    }
+    // That the backup's cluster has seen a name proves nothing, since its build may have been turned back. So the values decide.
+    let mut losses = Survey::of_losses(selection.header.extent(), build.clone());
+    for parts in selection.chunks(false, &ProgressBar::hidden())? {
+        parts?.iter().try_for_each(|part| losses.add(part)).map_err(|why| anyhow!(why.message))?;
+    }
+    let difference = |(name, argument, path): (&str, &StoredArgument, &Path)| {
+        let is_seen = selection.kinds.iter().any(|old| old.name == argument.kind && old.retires(Sort::Method, name));
+        let path = losses.arguments.get(argument).or((!is_seen).then_some(path))?;
+        Some(Difference {
+            change: format!(
+                "`{name}` is retired, but a timer, follow-up, dead letter or task of {path} has a value for it"
+            ),
+            remedy: "Restore into a build that reads it, and deploy this one once that work has ended.".into(),
+        })
+    };
+    Ok(retired.into_iter().filter_map(difference).collect())
 }

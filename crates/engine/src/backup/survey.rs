@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use loom_protocol::backup::{Extent, Part, Restore, Unfinished};
-use loom_protocol::schema::ROOT;
-use loom_protocol::{Path, Rejection};
+use loom_protocol::schema::{Build, ROOT};
+use loom_protocol::{Encoding, Path, Payload, Rejection};
 
 use super::{Fragment, garbled_cell, unended_value, vet_part};
 use crate::records::{
@@ -22,6 +22,8 @@ pub struct Survey {
     pub versions: BTreeMap<String, (u32, Path)>,
     /// The arguments that timers, follow-ups, dead letters and tasks have stored, each with an address that has one.
     pub arguments: BTreeMap<StoredArgument, Path>,
+    /// If there is one, those arguments are only the ones of which this build would lose something.
+    reader: Option<Build>,
 }
 
 /// An argument for which pending work has a value.
@@ -39,6 +41,11 @@ impl Survey {
     /// One that has met no part yet.
     pub fn new(extent: Extent) -> Self {
         Self { restore: Restore { id: 1, extent, run: 0 }, ..Self::default() }
+    }
+
+    /// One that notes only the retired arguments of which `build` would drop or change a value.
+    pub fn of_losses(extent: Extent, build: Build) -> Self {
+        Self { reader: Some(build), ..Self::new(extent) }
     }
 
     /// Takes the next part. Rejects what a node would reject of the part itself.
@@ -66,17 +73,13 @@ impl Survey {
             }
             CellKind::Timer => {
                 let timer = Timer::from_cell(value)?;
-                self.add_call(path, path, &timer.method, names_in(&timer.args));
+                self.add_call(path, path, &timer.method, &timer.args);
             }
             CellKind::FollowUp => self.add_follow_up(path, Pending::from_cell(value)?),
             CellKind::DeadLetter => self.add_follow_up(path, StoredLetter::from_cell(value)?.pending),
             CellKind::Task | CellKind::OrphanedTask => {
-                self.add_call(
-                    path,
-                    path,
-                    &StoredTask::from_cell(value)?.handler(),
-                    vec!["input".into(), "result".into()],
-                );
+                let task = StoredTask::from_cell(value)?;
+                self.add_task(path, &task);
             }
             _ if !is_sound_cell(key, value) => return Err(Damaged),
             _ => {}
@@ -90,12 +93,28 @@ impl Survey {
         }
         let FollowUp { to, method, args } = pending.follow_up;
         match (method == RETURNED).then(|| args.to_value()) {
-            Some(Ok(Undelivered { to, event, args, .. })) => self.add_call(at, &to, &event, names_in(&args)),
-            _ => self.add_call(at, &to, &method, names_in(&args)),
+            Some(Ok(Undelivered { to, event, args, .. })) => self.add_call(at, &to, &event, &args),
+            _ => self.add_call(at, &to, &method, &args),
         }
     }
 
-    fn add_call(&mut self, at: &Path, to: &Path, method: &str, names: Vec<String>) {
+    fn add_task(&mut self, at: &Path, task: &StoredTask<'_>) {
+        if self.reader.is_none() {
+            return self.add_names(at, at, &task.handler(), vec!["input".into(), "result".into()]);
+        }
+        for (name, value) in [(&b"\x81\xa5input"[..], Some(task.input)), (b"\x81\xa6result", task.result)] {
+            let args = value.map(|value| Payload { encoding: Encoding::Binary, bytes: [name, value].concat() });
+            args.inspect(|args| self.add_call(at, at, &task.handler(), args));
+        }
+    }
+
+    fn add_call(&mut self, at: &Path, to: &Path, method: &str, args: &Payload) {
+        let lost = |build: &Build| build.kind(kind_of(to))?.lost_argument(method, args);
+        let names = self.reader.as_ref().map_or_else(|| names_in(args), |build| Vec::from_iter(lost(build)));
+        self.add_names(at, to, method, names);
+    }
+
+    fn add_names(&mut self, at: &Path, to: &Path, method: &str, names: Vec<String>) {
         for name in names {
             let argument = StoredArgument { kind: kind_of(to).into(), method: method.into(), name };
             self.arguments.entry(argument).or_insert_with(|| at.clone());

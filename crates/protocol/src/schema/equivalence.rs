@@ -59,7 +59,9 @@ impl Kind {
         let mut outline = Self { is_exact: false, ..self.clone() };
         outline.each_type(Type::forget_specials);
         outline.each_type(|part| match part {
-            Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
+            Type::Struct(members) => {
+                members.values_mut().for_each(|member| (member.names, member.absence) = Default::default())
+            }
             Type::Variant(name, _) => *part = Type::of_variant(name.clone(), OtherNames::default()),
             Type::Map { integer, named, key, .. } => (*integer, *named, *key) = (None, None, None),
             _ => {}

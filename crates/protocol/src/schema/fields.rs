@@ -3,11 +3,11 @@
 //! A new `version` excuses nothing by itself. Each field that is dropped or retyped is either given up, in `retired`, or named by
 //! the upgrade, in `converts`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use super::types::{Comparison, resolve};
-use super::{Difference, Field, Kind, Type};
+use super::types::{Comparison, Reading, resolve, unsettled};
+use super::{Difference, Field, Kind, Sort, Type};
 
 /// What the keys of a field's cells start with: a zero and three bytes of a hash, the first with its top bit set.
 ///
@@ -36,19 +36,23 @@ impl Kind {
         for (name, was) in old.fields.iter().filter(|(name, _)| !self.converts_from(old, name)) {
             let convert = self.how_to_convert(old, name);
             let (change, remedy) = match self.fields.get(name) {
-                None if self.retired.contains(name) => continue,
+                None if self.retires(Sort::Field, name) => continue,
                 None => (
                     format!("{kind} no longer has the field `{name}`"),
                     format!("If it was renamed, {convert}. To abandon it, declare `retired = [\"{name}\"]`."),
                 ),
                 Some(is) => {
-                    let mut comparison = Comparison::new(self, old);
                     // Within one version an old node may need the member, so no build may drop it.
-                    comparison.retired = is_upgraded.then_some(&self.retired);
-                    let Err(how) = is.takes_over(was, name, comparison) else { continue };
-                    let mut remedy = format!("Change it back, or {convert}.");
-                    if let Some(member) = how.strip_suffix("` is gone").and_then(|how| how.strip_prefix('`')) {
-                        remedy += &format!(" To abandon it under the new version, declare `retired = [\"{member}\"]`.");
+                    let retired = if is_upgraded { self.retired_places(Sort::Field) } else { BTreeSet::new() };
+                    let compare = |further: &[String]| {
+                        let mut comparison = Comparison::new(self, old);
+                        comparison.retired = retired.iter().chain(further).cloned().collect();
+                        is.takes_over(was, name, &mut comparison).err()
+                    };
+                    let Some(how) = compare(&[]) else { continue };
+                    let (mut remedy, gone) = (format!("Change it back, or {convert}."), gone_members(compare));
+                    if !gone.is_empty() {
+                        remedy += &format!(" To abandon it under the new version, declare `retired = {gone:?}`.");
                     }
                     (format!("in {kind}, {how}"), remedy)
                 }
@@ -56,6 +60,37 @@ impl Kind {
             differences.push(Difference { change, remedy });
         }
         differences
+    }
+
+    /// Where this kind would make something else of the values of `old` than the `earlier` builds have.
+    pub(super) fn reinterpreted_fields(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
+        let mut differences = Vec::new();
+        for name in old.fields.keys().filter(|_| self.version >= old.version) {
+            let peers = earlier.iter().filter(|it| it.name == self.name && !self.converts_from(it, name));
+            let own = self.readings_of_field(old, name);
+            differences.extend(unsettled(own, peers.map(|peer| peer.readings_of_field(old, name))).map(|how| {
+                Difference {
+                    change: format!("in {}, {how}", self.title()),
+                    remedy: format!("Change it back, or {}.", self.how_to_convert(old, name)),
+                }
+            }));
+        }
+        differences
+    }
+
+    fn readings_of_field<'a>(&'a self, old: &'a Self, field: &str) -> Vec<Reading<'a>> {
+        let is_read = self.version >= old.version && !self.converts_from(old, field);
+        let mut readings = is_read.then(|| self.compare_unconverted(old, field)).flatten().unwrap_or_default();
+        readings.retain(|it| self.version == old.version || !it.is_for_old_nodes());
+        readings
+    }
+
+    /// None unless this reads all that it has not given up of what `old` stores in `field`.
+    fn compare_unconverted<'a>(&'a self, old: &'a Self, field: &str) -> Option<Vec<Reading<'a>>> {
+        let mut comparison = Comparison::new(self, old);
+        comparison.retired = self.retired_places(Sort::Field);
+        self.fields.get(field)?.takes_over(old.fields.get(field)?, field, &mut comparison).ok()?;
+        Some(comparison.readings)
     }
 
     /// Where this kind would take for its own what was left behind by `old`, which is one of `earlier`.
@@ -77,14 +112,16 @@ impl Kind {
                 });
             }
         }
-        let members =
-            old.retired.iter().filter(|place| !self.fields.contains_key(*place) && !self.owns.contains(*place));
-        for place in self.fields.keys().chain(&self.owns).chain(members) {
+        let members = old
+            .all_retired(Sort::Field)
+            .filter(|place| !self.fields.contains_key(*place) && !self.owns.contains(*place));
+        for place in self.fields.keys().chain(&self.owns).map(String::as_str).chain(members) {
+            let is_retired = old.retires(Sort::Field, place) || old.retires(Sort::Kind, place);
             let field = place.split(['.', '[']).next().filter(|_| !self.owns.contains(place)).unwrap_or(place);
             let had_it = |other: &&&Self| other.name == self.name && self.shares(other, place);
             let mut former = earlier.iter().filter(had_it);
-            let is_given_up = !self.shares(old, place)
-                && former.any(|former| former.version < old.version || old.retired.contains(place));
+            let is_given_up =
+                !self.shares(old, place) && former.any(|former| former.version < old.version || is_retired);
             if is_given_up && self.version >= old.version && !self.converts_from(old, field) {
                 differences.push(Difference {
                     change: format!(
@@ -110,10 +147,7 @@ impl Kind {
 
     /// Whether this reads all that it has not given up of what `old` stores in `field`, so that nothing needs to be converted.
     pub fn reads_unconverted(&self, old: &Self, field: &str) -> bool {
-        let mut comparison = Comparison::new(self, old);
-        comparison.retired = Some(&self.retired);
-        let both = self.fields.get(field).zip(old.fields.get(field));
-        both.is_some_and(|(is, was)| is.takes_over(was, field, comparison).is_ok())
+        self.compare_unconverted(old, field).is_some()
     }
 
     /// Whether this may read the keys that `old` stores in `field` as other ones, and not notice.
@@ -140,13 +174,30 @@ impl Kind {
     }
 
     /// Whether there is such a field, or such a member as `items[].gems`.
-    fn stores(&self, place: &str) -> bool {
+    pub(super) fn stores(&self, place: &str) -> bool {
         let (name, rest) = place.split_at(place.find(['.', '[']).unwrap_or(place.len()));
         self.fields.get(name).is_some_and(|field| {
             let rest = rest.strip_prefix("[]").filter(|_| field.key.is_some()).unwrap_or(rest);
             has_place(&field.value, rest, &self.types, MAX_INDIRECTIONS)
         })
     }
+}
+
+/// The places of the members that are gone and can be retired. `compare` says what differs once some further ones are.
+fn gone_members(compare: impl Fn(&[String]) -> Option<String>) -> Vec<String> {
+    const MAX_NAMED: usize = 32;
+    let mut gone = Vec::new();
+    while gone.len() < MAX_NAMED
+        && let Some(how) = compare(&gone)
+        && let Some(place) = how.strip_suffix("` is gone").and_then(|how| how.strip_prefix('`'))
+    {
+        // It is within a key.
+        if gone.pop_if(|last| *last == place).is_some() {
+            break;
+        }
+        gone.push(place.to_owned());
+    }
+    gone
 }
 
 /// A type may be an option of itself, so only so many types are looked through for one step of a place.
@@ -195,13 +246,13 @@ impl Field {
         &'a self,
         old: &'a Self,
         name: &str,
-        mut comparison: Comparison<'a>,
+        comparison: &mut Comparison<'a>,
     ) -> Result<(), String> {
         if self.shape != old.shape {
             return Err(format!("`{name}` was a {} field, and is a {} field", old.shape, self.shape));
         }
         if let (Some(is), Some(was)) = (&self.key, &old.key)
-            && (!is_signed_alike(is, was) || comparison.reads(is, was, name).is_err())
+            && (!is_signed_alike(is, was) || comparison.reads_keys(is, was, name).is_err())
         {
             return Err(format!("the keys of `{name}` were {was}, and are {is}"));
         }

@@ -4,14 +4,16 @@
 //! it then waits and loses nothing.
 //!
 //! A name stays in `retired` for good, but gives up only what earlier builds passed. Those are the ones with a lower version, or
-//! that have retired less of the method. The deploy check keeps that true.
+//! that have retired less of the method. The deploy check keeps that true, and asks for a further name at each further change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::types::{Comparison, members_within, parts_within, resolve};
-use super::{Difference, Kind, Member, MemberOf, Type};
+use super::types::{Comparison, Reading, members_within, parts_within, resolve, unsettled};
+use super::{Difference, Kind, Member, MemberOf, Sort, Type};
+use crate::message_pack::{Token, Tokens};
+use crate::{Encoding, Payload};
 
 /// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
 /// `input` and `result`.
@@ -40,6 +42,15 @@ pub struct Method {
     /// The [defaults](Type::defaults) of the members of its result.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub result_defaults: BTreeMap<String, String>,
+}
+
+/// Which names in `retired` count against an earlier build.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Since {
+    /// All of them. A build that has been let in goes by this, since earlier releases asked for no more.
+    Ever,
+    /// Those that the earlier build lacks. The others were meant for the builds before it.
+    Then,
 }
 
 impl Kind {
@@ -108,22 +119,49 @@ impl Kind {
     /// If a build with `other` may pass something to `method` that a build with this kind does not read whole, all the arguments
     /// and members of structs that it may pass. Those that it has given up do not count.
     pub fn unread_in_method<'a>(&self, other: &'a Self, method: &str) -> Option<Vec<MemberOf<'a>>> {
-        let theirs = other.methods.get(method).filter(|_| !self.misread_arguments(other, method).is_empty())?;
+        let theirs =
+            other.methods.get(method).filter(|_| !self.misread_arguments(other, method, Since::Ever).is_empty())?;
         let Some(arguments) = other.arguments(method) else {
             return Some(members_within(&theirs.arguments, &other.types));
         };
         let mut members = Vec::new();
-        for (name, argument) in arguments.iter().filter(|(name, _)| !self.has_given_up(other, method, name)) {
+        for (name, argument) in
+            arguments.iter().filter(|(name, _)| !self.has_given_up(other, method, name, Since::Ever))
+        {
             members.push((name.as_str(), arguments));
             members.extend(members_within(&argument.value, &other.types));
         }
         Some(members)
     }
 
-    /// Whether `method` passes over a value for `argument`, because that is retired.
-    pub fn drops_argument(&self, method: &str, argument: &str) -> bool {
-        (self.has_retired(method, argument) || self.retired.contains(method))
-            && self.arguments(method).is_some_and(|all| !all.contains_key(argument))
+    /// The names by which the author has given up this argument of `method`. It is empty if the arguments have no names.
+    pub fn names_retiring<'a>(&'a self, method: &'a str, argument: &'a str) -> impl Iterator<Item = &'a str> {
+        self.retired_of(method).filter(move |name| {
+            let Some(rest) = name[method.len()..].strip_prefix('.') else { return true };
+            let is_within = rest.strip_prefix(argument).is_some_and(|it| it.is_empty() || it.starts_with(['.', '[']));
+            is_within || argument.is_empty() || rest.parse::<u32>().is_ok()
+        })
+    }
+
+    /// A retired argument of which `method` would drop or change a value that is among these stored `arguments`.
+    pub fn lost_argument(&self, method: &str, arguments: &Payload) -> Option<String> {
+        self.retired_of(method).next()?;
+        let mut bytes = Vec::new();
+        arguments.write_as(Encoding::Binary, &mut bytes).ok()?;
+        let Some(members) = self.arguments(method) else {
+            return self.methods.get(method)?.arguments.changes(&bytes, &self.types).then(String::new);
+        };
+        let (Token::Map(_), parts) = Tokens::new(&bytes).split()? else { return None };
+        parts.as_chunks::<2>().0.iter().find_map(|[key, value]| {
+            let key = Tokens::new(key).text()?;
+            let member = members.iter().find(|(name, it)| *name == key || it.names.aliases.contains(key));
+            self.names_retiring(method, member.map_or(key, |(name, _)| name)).next()?;
+            let is_lost = match member {
+                Some((_, member)) => member.value.changes(value, &self.types),
+                None => Tokens::new(value).read() != Some(Token::Nil),
+            };
+            is_lost.then(|| key.to_owned())
+        })
     }
 
     /// The arguments of `method`, and the members of all the structs that those may hold.
@@ -134,20 +172,21 @@ impl Kind {
     pub(super) fn changed_arguments(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
         let (kind, mut differences) = (self.title(), Vec::new());
         for method in old.methods.keys() {
-            let reads = |new: &Self, old: &Self| new.misread_arguments(old, method).is_empty();
+            let reads = |new: &Self, old: &Self| new.misread_arguments(old, method, Since::Then).is_empty();
             // A build that has been let in with the same difference has made it harmless.
             let peers = earlier.iter().filter(|it| {
                 (&it.name, it.version) == (&self.name, self.version)
                     && it.methods.contains_key(method)
-                    && it.retired_of(method).eq(self.retired_of(method))
+                    && BTreeSet::from_iter(it.retired_of(method)) == self.retired_of(method).collect()
             });
-            for (place, how) in self.misread_arguments(old, method) {
-                let was_retired = self.retired.contains(&place) || self.retired.contains(method);
-                if was_retired && peers.clone().any(|peer| reads(self, peer) && !reads(peer, old)) {
-                    continue;
-                }
+            let mut misread = self.misread_arguments(old, method, Since::Then);
+            misread.retain(|(place, _)| {
+                let was_retired = self.retires(Sort::Method, place) || self.retires(Sort::Method, method);
+                !(was_retired && peers.clone().any(|peer| reads(self, peer) && !reads(peer, old)))
+            });
+            for (place, how) in misread.into_iter().chain(self.reinterpreted_arguments(old, method, earlier)) {
                 let mut names = std::iter::once(place.clone()).chain((2..).map(|time| format!("{place}.{time}")));
-                let name = names.find(|name| !self.retired.contains(name)).expect("there is no end");
+                let name = names.find(|name| !self.retires(Sort::Method, name)).expect("there is no end");
                 differences.push(Difference {
                     change: format!("in {kind}, {how}"),
                     remedy: format!(
@@ -156,7 +195,7 @@ impl Kind {
                     ),
                 });
             }
-            if let Some(name) = old.retired_of(method).find(|name| !self.retired.contains(*name))
+            if let Some(name) = old.retired_of(method).find(|name| !self.retires(Sort::Method, name))
                 && self.version == old.version
                 && !reads(&Self { retired: self.retired.clone(), ..old.clone() }, self)
                 && !peers.clone().any(|peer| reads(peer, self))
@@ -171,49 +210,81 @@ impl Kind {
         differences
     }
 
+    /// The arguments of which this kind would make something else than the `earlier` builds have, each with how.
+    fn reinterpreted_arguments(&self, old: &Self, method: &str, earlier: &[&Self]) -> Vec<(String, String)> {
+        let names = self.arguments(method).into_iter().flat_map(BTreeMap::keys);
+        let change = |name: &String| {
+            let is_peer = |it: &&&Self| it.name == self.name && !self.has_given_up(it, method, name, Since::Then);
+            let others = earlier.iter().filter(is_peer).map(|peer| peer.readings_of_argument(old, method, name));
+            Some((format!("{method}.{name}"), unsettled(self.readings_of_argument(old, method, name), others)?))
+        };
+        names.filter_map(change).collect()
+    }
+
+    fn readings_of_argument<'a>(&'a self, old: &'a Self, method: &str, argument: &str) -> Vec<Reading<'a>> {
+        let mut comparison = Comparison::new(self, old);
+        let is = self.arguments(method).and_then(|all| all.get_key_value(argument));
+        let is_read = is.zip(old.arguments(method)).is_some_and(|((name, is), was)| {
+            !self.has_given_up(old, method, name, Since::Then) && comparison.reads_member(name, is, was, method).is_ok()
+        });
+        if is_read { comparison.readings } else { Vec::new() }
+    }
+
+    /// Whether this would misread arguments that `old` has stored for `method`, but for this `name` in `retired`.
+    pub(super) fn needs_for_arguments(&self, name: &str, old: &Self, method: &str) -> bool {
+        let misread = |kind: &Self| kind.misread_arguments(old, method, Since::Then).len();
+        self.retired_of(method).any(|it| it == name) && {
+            let mut without = self.clone();
+            without.retired.remove(name);
+            misread(&without) > misread(self)
+        }
+    }
+
     /// The names in `retired` that are of this method or its arguments.
-    fn retired_of(&self, method: &str) -> impl Iterator<Item = &String> {
+    fn retired_of<'a>(&'a self, method: &'a str) -> impl Iterator<Item = &'a str> {
         let is_its =
-            move |name: &&String| name.strip_prefix(method).is_some_and(|it| it.is_empty() || it.starts_with('.'));
-        self.retired.iter().filter(is_its)
+            move |name: &&str| name.strip_prefix(method).is_some_and(|it| it.is_empty() || it.starts_with('.'));
+        self.all_retired(Sort::Method).filter(is_its)
     }
 
     /// Whether what this kind has retired of `method` is meant for a build with `other`.
     fn retires_from(&self, other: &Self, method: &str) -> bool {
-        let has_retired_more = || self.retired_of(method).any(|name| !other.retired.contains(name));
+        let has_retired_more = || self.retired_of(method).any(|name| !other.retires(Sort::Method, name));
         self.version > other.version || (self.version == other.version && has_retired_more())
     }
 
+    /// Whether it has retired this argument, or all of them if that is empty, as far as a build with `other` passes it.
+    fn retires_argument(&self, other: &Self, method: &str, argument: &str, since: Since) -> bool {
+        (self.retires(Sort::Method, method) || self.has_retired(method, argument))
+            && self.retires_from(other, method)
+            && (since == Since::Ever
+                || self.names_retiring(method, argument).any(|name| !other.retires(Sort::Method, name)))
+    }
+
     /// What this kind's `method` would lose or misread of the arguments of `old`'s, each with the name to retire it by.
-    fn misread_arguments(&self, old: &Self, method: &str) -> Vec<(String, String)> {
+    fn misread_arguments(&self, old: &Self, method: &str, since: Since) -> Vec<(String, String)> {
         let Some((is, was)) = self.methods.get(method).zip(old.methods.get(method)) else { return Vec::new() };
-        if self.retired.contains(method) && self.retires_from(old, method) {
-            return Vec::new();
-        }
-        let compare = |is: &Type, was: &Type, place: String| {
-            // No timer or follow-up can have stored an argument that has no schema.
-            let may_be_stored = *was != Type::undescribed();
-            let mismatch = Comparison::new(self, old).reads(is, was, &place).err();
-            mismatch.filter(|_| may_be_stored).map(|mismatch| (place, mismatch.to_string()))
-        };
         let Some((is, was)) = self.arguments(method).zip(old.arguments(method)) else {
-            return Vec::from_iter(compare(&is.arguments, &was.arguments, method.to_owned()));
+            // No timer or follow-up can have stored an argument that has no schema.
+            let is_kept = was.arguments != Type::undescribed() && !self.retires_argument(old, method, "", since);
+            let mismatch = Comparison::new(self, old).reads(&is.arguments, &was.arguments, method).err();
+            return Vec::from_iter(mismatch.filter(|_| is_kept).map(|how| (method.to_owned(), how.to_string())));
         };
         let mut misread = Vec::new();
         for name in was.keys().chain(is.keys().filter(|name| !was.contains_key(*name))) {
             let place = format!("{method}.{name}");
             let mut add = |how: &str| misread.push((place.clone(), format!("the argument `{place}` {how}")));
             match (is.get(name), was.get(name)) {
-                _ if self.has_given_up(old, method, name) => {}
+                _ if self.has_given_up(old, method, name, since) => {}
                 (None, _) => add("is gone"),
                 (Some(is), was) if is.required && !was.is_some_and(|was| was.required) => {
                     add("may be missing, and is neither an `Option` nor `#[default]`");
                 }
-                (Some(is), Some(was)) => match is.names.miss(&was.names) {
-                    Some(how) => add(&how),
-                    None => misread.extend(compare(&is.value, &was.value, place)),
-                },
-                (Some(_), None) => {}
+                (Some(is), Some(argument)) if argument.value != Type::undescribed() => {
+                    let mismatch = Comparison::new(self, old).reads_member(name, is, was, method).err();
+                    misread.extend(mismatch.map(|how| (place, how.to_string())));
+                }
+                (Some(_), _) => {}
             }
         }
         misread
@@ -221,16 +292,16 @@ impl Kind {
 
     /// Whether this kind is known to do without what `other` passes as `argument`. That needs no `retired` if nothing has
     /// come in its place, and `other` must be the earlier of the two. Else the argument may just as well be a later build's addition.
-    fn has_given_up(&self, other: &Self, method: &str, argument: &str) -> bool {
+    fn has_given_up(&self, other: &Self, method: &str, argument: &str, since: Since) -> bool {
         let is_plainly_removed = self.arguments(method).zip(other.arguments(method)).is_some_and(|(is, was)| {
             // A later build can add a required argument only by retiring it.
-            let may_be_added = (other.has_retired(method, argument) || other.retired.contains(method))
+            let may_be_added = (other.has_retired(method, argument) || other.retires(Sort::Method, method))
                 && !self.retires_from(other, method);
             let was_required = was.get(argument).is_some_and(|it| it.required) && !may_be_added;
             let is_later = was_required || self.version > other.version;
             is_later && !is.contains_key(argument) && is.keys().all(|name| was.contains_key(name))
         });
-        is_plainly_removed || (self.has_retired(method, argument) && self.retires_from(other, method))
+        is_plainly_removed || self.retires_argument(other, method, argument, since)
     }
 
     /// None if there is no such method, or its arguments are no plain struct.
@@ -243,7 +314,7 @@ impl Kind {
     }
 
     pub(super) fn has_retired(&self, method: &str, argument: &str) -> bool {
-        self.retired.contains(&format!("{method}.{argument}"))
+        self.retires(Sort::Method, &format!("{method}.{argument}"))
     }
 
     pub(super) fn changed_homes(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
@@ -280,7 +351,7 @@ impl Kind {
 fn a_null_counts_if_it_is_all_that_a_variant_holds() {
     let ignores_form = |required: bool| {
         let (value, default) = (Type::OneOf(vec![Type::Bool, Type::Null]), (!required).then(|| "null".into()));
-        let member = Member { value, required, default, names: Default::default() };
+        let member = Member { value, required, default, names: Default::default(), absence: None };
         let arguments = Type::Struct([("Title".into(), member)].into());
         let method = serde_json::from_value(serde_json::json!({"arguments": arguments, "is_event": true})).unwrap();
         Kind { methods: [("change".into(), method)].into(), ..Kind::default() }.ignores_form("change")

@@ -8,6 +8,7 @@ mod feeds;
 mod fields;
 mod key_parts;
 mod methods;
+mod retired;
 mod returns;
 mod rules;
 mod types;
@@ -23,9 +24,10 @@ pub use self::feeds::{Keeping, Records};
 pub use self::fields::{field_id, twin_id};
 pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
+pub use self::retired::Sort;
 pub use self::rules::{Rule, Rules};
+pub use self::types::{Absence, Member, MemberOf, OtherNames, Special, Type};
 use self::types::{Comparison, members_within};
-pub use self::types::{Member, MemberOf, OtherNames, Special, Type};
 
 /// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
 pub const UPGRADE: &str = "loom.upgrade";
@@ -70,6 +72,7 @@ pub struct Kind {
     /// The kinds of their children, which are stored by kind whatever their field is called.
     pub owns: BTreeSet<String>,
     /// The fields, members (as `field.member`), kinds of children, feeds, and arguments (as `method.argument`) that the author has given up.
+    /// Each may begin with its [`Sort`].
     pub retired: BTreeSet<String>,
     /// What each [`Type::Named`] stands for.
     pub types: BTreeMap<String, Type>,
@@ -223,11 +226,13 @@ impl Build {
     /// What keeps this build from taking over state that may have been stored as any of `earlier`.
     pub fn differences<'a>(&self, earlier: impl IntoIterator<Item = &'a Kind>) -> Vec<Difference> {
         let (earlier, mut differences) = (Vec::from_iter(earlier), BTreeSet::new());
+        differences.extend(self.ambiguous_names(&earlier));
         for &old in &earlier {
             differences.extend(self.changed_feeds(old));
             // A kind that is gone shows at its owner, or at that one's.
             if let Some(new) = self.kind(&old.name).filter(|new| *new != old) {
                 differences.extend(new.differences(old));
+                differences.extend(new.reinterpreted_fields(old, &earlier));
                 differences.extend(new.changed_arguments(old, &earlier));
                 differences.extend(new.changed_homes(old, &earlier));
                 // A deploy that is turned back takes up its own fields again, and so do the builds that go on from there.
@@ -282,7 +287,7 @@ impl Kind {
     /// of structs that it may store there. Another version counts only for a shared table, which is read outside its context.
     pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<MemberOf<'a>>> {
         let (own, theirs) = (self.fields.get(field)?, other.fields.get(field)?);
-        let is_read = || own.takes_over(theirs, field, Comparison::new(self, other)).is_ok();
+        let is_read = || own.takes_over(theirs, field, &mut Comparison::new(self, other)).is_ok();
         let is_met = self.version == other.version || (self.version < other.version && own.shape == "shared");
         (is_met && !is_read()).then(|| members_within(&theirs.value, &other.types))
     }
@@ -329,7 +334,7 @@ impl Kind {
         let kind = self.title();
         let mut differences = Vec::new();
         let mut add = |change, remedy| differences.push(Difference { change, remedy });
-        for child in old.owns.iter().filter(|child| !self.owns.contains(*child) && !self.retired.contains(*child)) {
+        for child in old.owns.iter().filter(|child| !self.owns.contains(*child) && !self.retires(Sort::Kind, child)) {
             add(
                 format!("{kind} no longer has its children of kind `{child}`"),
                 format!(

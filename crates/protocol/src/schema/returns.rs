@@ -1,13 +1,20 @@
 //! Holds the parameters of an `#[on_rejected]` method against the arguments of the follow-ups that it takes back.
 
-use super::types::Comparison;
-use super::{Kind, Type};
+use super::types::{Comparison, unsettled};
+use super::{Kind, Member, Type};
+use crate::message_pack::{Token, Tokens};
+use crate::values::write_map_header;
+use crate::{Encoding, Payload};
 
 impl Kind {
     /// Says what is wrong, if this kind's `handler` would not get what a follow-up passes to `method` of `receiver`.
     pub fn check_returned_arguments(&self, handler: &str, receiver: &Self, method: &str) -> Result<(), String> {
         let reads = |taken: &Type, sent: &Type, place: &str| {
-            let verdict = Comparison::new(self, receiver).reads(taken, sent, place);
+            let mut comparison = Comparison::new(self, receiver);
+            let verdict = comparison.reads(taken, sent, place).map_err(|how| how.to_string()).and_then(|()| {
+                comparison.readings.retain(|it| !it.is_for_old_nodes());
+                unsettled(comparison.readings, std::iter::empty()).map_or(Ok(()), Err)
+            });
             verdict.map_err(|how| format!("`{handler}` can't read every `{place}` that `{method}` takes: {how}"))
         };
         let Some((taken, sent)) = self.arguments(handler).zip(receiver.arguments(method)) else {
@@ -30,6 +37,39 @@ impl Kind {
             }
         }
         Ok(())
+    }
+
+    /// These stored `arguments` as this kind's `method` reads them: each under its own name, and none left out.
+    /// None if they are so already.
+    pub fn as_received(&self, method: &str, arguments: &Payload) -> Option<Payload> {
+        let members = self.arguments(method).filter(|_| arguments.encoding == Encoding::Binary)?;
+        let (Token::Map(_), parts) = Tokens::new(&arguments.bytes).split()? else { return None };
+        let mut entries = Vec::new();
+        for [key, value] in parts.as_chunks::<2>().0 {
+            let key = Tokens::new(key).text()?;
+            let name = members.iter().find(|(_, it)| it.names.aliases.contains(key)).map_or(key, |(name, _)| name);
+            entries.push((name, value.to_vec()));
+        }
+        for (name, member) in members {
+            if entries.iter().all(|(key, _)| key != name) {
+                entries.extend(self.encoded_default(member).map(|value| (name.as_str(), value)));
+            }
+        }
+        let mut bytes = Vec::new();
+        write_map_header(&mut bytes, entries.len() as u32);
+        for (name, value) in entries {
+            rmp::encode::write_str(&mut bytes, name).expect("a vector takes every write");
+            bytes.extend(value);
+        }
+        (bytes != arguments.bytes).then_some(Payload { encoding: Encoding::Binary, bytes })
+    }
+
+    /// What a missing `member` is read as. None if that is nothing, or its JSON does not tell.
+    fn encoded_default(&self, member: &Member) -> Option<Vec<u8>> {
+        let json = member.when_missing().filter(|json| *json != "null" && !member.is_entry())?;
+        let mut bytes = Vec::new();
+        Payload { encoding: Encoding::Json, bytes: json.into() }.write_as(Encoding::Binary, &mut bytes).ok()?;
+        (matches!(member.value, Type::Float(_)) || !member.value.changes(&bytes, &self.types)).then_some(bytes)
     }
 
     /// Whether a method has a parameter for each argument, and no `#[args]` struct.

@@ -1,14 +1,19 @@
-//! The types of stored values, and whether one reads every value of another without losing anything.
+//! The types of stored values.
 
+mod absence;
+mod comparison;
 mod special;
+mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::absence::Absence;
+pub(super) use self::absence::{Reading, unsettled};
+pub(super) use self::comparison::Comparison;
 pub use self::special::Special;
-use super::Kind;
 
 /// The values that a type may store. Only their form counts, so a Rust type may be renamed.
 ///
@@ -96,7 +101,7 @@ pub enum Type {
 /// use loom_protocol::schema::{Member, Type};
 ///
 /// // The form of `struct Door { open: bool }`.
-/// let open = Member { value: Type::Bool, required: true, default: None, names: Default::default() };
+/// let open = Member { value: Type::Bool, required: true, default: None, names: Default::default(), absence: None };
 /// let door = Type::Struct([("open".to_owned(), open)].into());
 /// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +116,9 @@ pub struct Member {
     /// What else it is called.
     #[serde(default, skip_serializing_if = "OtherNames::is_empty")]
     pub names: OtherNames,
+    /// Why the type itself may write a value without it. Earlier releases recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<Absence>,
 }
 
 /// The names of a member or a variant besides that by which it is read. Earlier releases recorded none.
@@ -135,6 +143,11 @@ pub struct OtherNames {
 impl OtherNames {
     fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// The name that is written, of that which is read as `name`.
+    pub(super) fn written_or<'a>(&'a self, name: &'a str) -> &'a str {
+        self.written.as_deref().unwrap_or(name)
     }
 
     /// How these would miss what was written with the `old` ones, which go with the same name. None if they would not.
@@ -245,191 +258,10 @@ pub(super) fn parts_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>)
     found
 }
 
-/// Where and how two types differ.
-pub(super) struct Mismatch {
-    place: String,
-    how: String,
-}
-
-pub(super) struct Comparison<'a> {
-    new_types: &'a BTreeMap<String, Type>,
-    old_types: &'a BTreeMap<String, Type>,
-    /// Whether both records tell which types are special.
-    is_exact: bool,
-    /// The pairs that have been found to fit, or are being compared. Taking the latter to fit ends the recursion.
-    fitting: Vec<(&'a Type, &'a Type)>,
-    /// The places of the members that may be gone.
-    pub(super) retired: Option<&'a BTreeSet<String>>,
-}
-
-impl<'a> Comparison<'a> {
-    pub(super) fn new(new: &'a Kind, old: &'a Kind) -> Self {
-        let is_exact = new.is_exact && old.is_exact;
-        Self { new_types: &new.types, old_types: &old.types, is_exact, fitting: Vec::new(), retired: None }
-    }
-
-    /// Whether `new` reads every value that `old` may have stored at `place`, and would store all of it again.
-    pub(super) fn reads(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
-        let changed = || Mismatch { place: place.to_owned(), how: format!("was {old}, and is {new}") };
-        let fits = match (new, old) {
-            // What was recorded as any value may have been JSON. What was recorded as a float was not.
-            (Type::Special(Special::Json, _), _) if !self.is_exact => {
-                parts_within(old, self.old_types).into_iter().all(|part| *part.form() == Type::Any || part.is_json())
-            }
-            (Type::Special(..), _) | (_, Type::Special(..)) if !self.is_exact => {
-                return self.reads(new.form(), old.form(), place);
-            }
-            (Type::Named(_), _) | (_, Type::Named(_)) => return self.reads_named(new, old, place),
-            (_, Type::OneOf(options)) => return options.iter().try_for_each(|old| self.reads(new, old, place)),
-            (Type::OneOf(options), _) => return self.some_option_reads(options, old, place),
-            (Type::Any, _) => {
-                let is_json_text = |part: &Type| matches!(part, Type::Special(Special::JsonText, _));
-                !self.is_exact || !parts_within(old, self.old_types).into_iter().any(is_json_text)
-            }
-            (Type::Special(..), _) | (_, Type::Special(..)) => self.reads_special(new, old, place),
-            (Type::Integer { min, max }, Type::Integer { min: old_min, max: old_max }) => {
-                min <= old_min && max >= old_max
-            }
-            (Type::Float(bits), Type::Float(old_bits)) => bits >= old_bits,
-            (Type::Text { max, form }, Type::Text { max: old_max, form: old_form }) => {
-                allows(*max, *old_max) && (form.is_none() || form == old_form)
-            }
-            (
-                Type::List { item, min, max, is_set },
-                Type::List { item: old_item, min: old_min, max: old_max, is_set: was_set },
-            ) => {
-                self.reads(item, old_item, &format!("{place}[]"))?;
-                min <= old_min && allows(*max, *old_max) && (*was_set || !is_set)
-            }
-            (
-                Type::Map { keys, value, integer, key, .. },
-                Type::Map { keys: old_keys, value: old_value, integer: old_integer, key: old_key, .. },
-            ) => {
-                self.reads(value, old_value, &format!("{place}[]"))?;
-                let ranges = [integer.as_ref().zip(old_integer.as_ref()), key.as_ref().zip(old_key.as_ref())];
-                keys == old_keys && ranges.into_iter().flatten().all(|(new, old)| self.reads(new, old, place).is_ok())
-            }
-            (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
-                for (number, (new, old)) in parts.iter().zip(old_parts).enumerate() {
-                    self.reads(new, old, &format!("{place}.{number}"))?;
-                }
-                true
-            }
-            (Type::AllOf(parts), Type::AllOf(old_parts)) if parts.len() == old_parts.len() => {
-                for (new, old) in parts.iter().zip(old_parts) {
-                    self.reads(new, old, place)?;
-                }
-                true
-            }
-            (Type::Struct(members), Type::Struct(old_members)) => {
-                return self.reads_struct(members, old_members, place);
-            }
-            (Type::Variant(..), _) | (_, Type::Variant(..)) => match new.variant().zip(old.variant()) {
-                Some(((name, names), (old_name, old_names))) if name == old_name => match names.miss(&old_names) {
-                    Some(how) => return Err(Mismatch { place: format!("{place}.{name}"), how }),
-                    None => true,
-                },
-                _ => false,
-            },
-            _ => new == old,
-        };
-        if fits { Ok(()) } else { Err(changed()) }
-    }
-
-    fn reads_special(&mut self, new: &'a Type, old: &'a Type, place: &str) -> bool {
-        match (new, old) {
-            (Type::Special(is, form), Type::Special(was, old_form)) if is == was => {
-                self.reads(form, old_form, place).is_ok()
-            }
-            (Type::Special(Special::Json, _), _) => parts_within(old, self.old_types).into_iter().all(Type::is_json),
-            (Type::Special(Special::Bytes, form), _) => self.reads(form, old, place).is_ok(),
-            (Type::Special(Special::NonZero, form), Type::Integer { min, max }) => {
-                !(*min..=*max).contains(&0) && self.reads(form, old, place).is_ok()
-            }
-            (Type::Special(..), _) => false,
-            (_, Type::Special(was, form)) => was.within(form).is_some_and(|old| self.reads(new, old, place).is_ok()),
-            _ => unreachable!("one of them is special"),
-        }
-    }
-
-    fn reads_named(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
-        if self.fitting.iter().any(|pair| std::ptr::eq(pair.0, new) && std::ptr::eq(pair.1, old)) {
-            return Ok(());
-        }
-        let known = self.fitting.len();
-        self.fitting.push((new, old));
-        let result = self.reads(resolve(new, self.new_types), resolve(old, self.old_types), place);
-        if result.is_err() {
-            // What was found meanwhile may rest on this pair.
-            self.fitting.truncate(known);
-        }
-        result
-    }
-
-    fn some_option_reads(&mut self, options: &'a [Type], old: &'a Type, place: &str) -> Result<(), Mismatch> {
-        let mut closest = Mismatch { place: place.to_owned(), how: format!("can no longer be {old}") };
-        for option in options.iter().filter(|option| !is_other_variant(option, old)) {
-            match self.reads(option, old, place) {
-                Ok(()) => return Ok(()),
-                Err(mismatch) if mismatch.place.len() > closest.place.len() => closest = mismatch,
-                Err(_) => {}
-            }
-        }
-        Err(closest)
-    }
-
-    fn reads_struct(
-        &mut self,
-        members: &'a BTreeMap<String, Member>,
-        old_members: &'a BTreeMap<String, Member>,
-        place: &str,
-    ) -> Result<(), Mismatch> {
-        let mismatch = |name: &str, how: &str| Mismatch { place: format!("{place}.{name}"), how: how.to_owned() };
-        let is_retired = |name| self.retired.is_some_and(|retired| retired.contains(&format!("{place}.{name}")));
-        if let Some(name) = old_members.keys().find(|name| !members.contains_key(*name) && !is_retired(*name)) {
-            return Err(mismatch(name, "is gone"));
-        }
-        for (name, new) in members {
-            if new.required && !old_members.get(name).is_some_and(|old| old.required) {
-                return Err(mismatch(name, "may be missing from stored values, and has no `#[serde(default)]`"));
-            }
-        }
-        for (name, old) in old_members.iter().filter(|(name, _)| members.contains_key(*name)) {
-            if let Some(how) = members[name].names.miss(&old.names) {
-                return Err(mismatch(name, &how));
-            }
-            self.reads(&members[name].value, &old.value, &format!("{place}.{name}"))?;
-        }
-        Ok(())
-    }
-}
-
-/// Whether two structs have different tags, or no member in common.
-fn is_other_variant(new: &Type, old: &Type) -> bool {
-    let (Type::Struct(members), Type::Struct(old_members)) = (new, old) else { return false };
-    let mut shared = old_members.iter().filter_map(|(name, old)| Some((&members.get(name)?.value, &old.value)));
-    (shared.clone().next().is_none() && !old_members.is_empty())
-        || shared.any(|(new, old)| match (new, old) {
-            (Type::Constant(new), Type::Constant(old)) => new != old,
-            _ => new.variant().zip(old.variant()).is_some_and(|(new, old)| new.0 != old.0),
-        })
-}
-
 pub(super) fn resolve<'a>(named: &'a Type, types: &'a BTreeMap<String, Type>) -> &'a Type {
     match named {
         Type::Named(name) => types.get(name).unwrap_or(&Type::Any),
         other => other,
-    }
-}
-
-/// Whether a bound is at least the old one.
-fn allows(max: Option<u64>, old_max: Option<u64>) -> bool {
-    max.unwrap_or(u64::MAX) >= old_max.unwrap_or(u64::MAX)
-}
-
-impl fmt::Display for Mismatch {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "`{}` {}", self.place, self.how)
     }
 }
 

@@ -1,10 +1,10 @@
 //! Checks that an `#[upgrade]` has converted the fields that it names, since the check of a deploy takes its word for those.
 
 use loom_engine::{Collection, FieldId, Scope};
-use loom_protocol::message_pack::{Token, Tokens};
+use loom_protocol::schema::Sort;
 
 use crate::context::FieldVisitor;
-use crate::encoding::recode;
+use crate::data::read_telling_if_rounded;
 use crate::{Context, Data};
 
 type IsWhole = fn(&[u8], &[u8]) -> bool;
@@ -14,17 +14,22 @@ type IsWhole = fn(&[u8], &[u8]) -> bool;
 /// A field's name stays in `converts` for good, so one that needs no conversion from the `stored` version is left alone. The
 /// upgrade began after `start` [writes](Scope::count_writes).
 pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32, start: usize) -> Option<&'static str> {
-    let is_due = |field: &&str| !C::RETIRED.contains(field) && !scope.reads_unconverted(FieldId::of(field), stored);
+    let is_due = |field: &&str| !scope.reads_unconverted(FieldId::of(field), stored);
     C::CONVERTS.iter().copied().filter(is_due).find(|&field| {
         let has_no_order = |scope: &Scope, id| scope.count(&Collection::Order(id).all()) == 0;
-        let mut reader = Reader { field, is_whole: |_, _| false, is_in_order: has_no_order };
+        let mut reader = Reader { field, is_whole: None, is_in_order: has_no_order };
         C::each_field(&mut reader);
+        if reader.is_whole.is_none() && C::RETIRED.iter().any(|name| Sort::Field.named_by(name) == Some(field)) {
+            return false;
+        }
         // A shared table has cells under a second id too, once it has been published.
         let id = FieldId::of(field);
         let has_twin = C::OWNERS.is_empty() && scope.draft_and_published(id).1.is_some();
         let (sides, mut is_converted) = (&[id, id.twin()][..=usize::from(has_twin)], true);
         for &side in sides {
-            scope.scan(side, |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
+            scope.scan(side, |key, value| {
+                is_converted = is_converted && reader.is_whole.is_some_and(|it| it(key, value))
+            });
         }
         !is_converted || scope.has_garbled_keys(id, sides, stored, start) || !(reader.is_in_order)(scope, id)
     })
@@ -33,14 +38,14 @@ pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32, start: usize) 
 /// Finds how this build reads a field. One that it lacks reads no cell.
 struct Reader {
     field: &'static str,
-    is_whole: IsWhole,
+    is_whole: Option<IsWhole>,
     is_in_order: fn(&Scope, FieldId) -> bool,
 }
 
 impl<C> FieldVisitor<C> for Reader {
     fn reads(&mut self, name: &'static str, is_whole: IsWhole) {
         if name == self.field {
-            self.is_whole = is_whole;
+            self.is_whole = Some(is_whole);
         }
     }
 
@@ -53,35 +58,7 @@ impl<C> FieldVisitor<C> for Reader {
     fn children<T: Context>(&mut self, _: &'static str) {}
 }
 
-/// Whether `stored` is a `T`, and has no member that would be missing once that is written again.
+/// Whether `stored` is a `T`, and has nothing that would be missing or rounded once that is written again.
 pub(crate) fn is_whole<T: Data>(stored: &[u8]) -> bool {
-    recode::<T>(stored).is_some_and(|read| {
-        let mut read = keys(&read);
-        read.sort_unstable();
-        let mut stored = keys(stored);
-        stored.sort_unstable();
-        let mut read = read.into_iter();
-        stored.into_iter().all(|key| read.any(|other| other == key))
-    })
-}
-
-/// The keys that are text, of all the maps in a value, each with its depth.
-fn keys(value: &[u8]) -> Vec<(usize, &[u8])> {
-    let (mut tokens, mut keys) = (Tokens::new(value), Vec::new());
-    // For each open container, how many items are left, and whether it is a map.
-    let mut open: Vec<(u64, bool)> = Vec::new();
-    while let Some(token) = tokens.read() {
-        let depth = open.len();
-        if let Some((left, is_map)) = open.last_mut().filter(|_| !matches!(token, Token::Some)) {
-            if let (Token::Text(key), true) = (token, *is_map && left.is_multiple_of(2)) {
-                keys.push((depth, key));
-            }
-            *left -= 1;
-        }
-        if let Token::Array(_) | Token::Map(_) = token {
-            open.push((token.items(), matches!(token, Token::Map(_))));
-        }
-        while open.pop_if(|(left, _)| *left == 0).is_some() {}
-    }
-    keys
+    read_telling_if_rounded::<T>(stored).is_ok_and(|(reading, is_rounded)| reading.passed_over.is_none() && !is_rounded)
 }

@@ -1,5 +1,10 @@
 //! How a context's methods describe their arguments, for the stored schema.
 
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use loom_engine::TASK_FINISHED;
 use loom_protocol::schema::{Kind, Member, Method, Rule, Rules, Type};
 
@@ -34,6 +39,15 @@ fn methods_of<C: Context>() -> (Kind, Vec<Return>) {
     let (methods, returns) = (schemas.methods.into_iter().collect(), schemas.returns);
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
     (Kind { methods, retired, types: types.finish(), is_exact: true, ..Kind::default() }, returns)
+}
+
+/// The same, worked out once for each thread.
+pub(super) fn known_methods_of<C: Context>() -> Rc<Kind> {
+    thread_local! {
+        static KNOWN: RefCell<BTreeMap<TypeId, Rc<Kind>>> = const { RefCell::new(BTreeMap::new()) };
+    }
+    KNOWN
+        .with_borrow_mut(|known| known.entry(TypeId::of::<C>()).or_insert_with(|| Rc::new(methods_of::<C>().0)).clone())
 }
 
 /// # Panics

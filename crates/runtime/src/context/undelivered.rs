@@ -1,8 +1,11 @@
 //! What a sender learns of a follow-up that was rejected.
 
+use std::borrow::Cow;
+
 use loom_engine::Scope;
 use loom_protocol::{Path, Payload, Rejection};
 
+use super::method_schemas::known_methods_of;
 use super::{Address, Context, is_receiver};
 use crate::wrong_build::check_whole;
 
@@ -68,6 +71,12 @@ impl Undelivered {
 /// The arguments that a rejected follow-up had.
 pub fn arguments_of(undelivered: &Undelivered) -> &Payload {
     &undelivered.0.args
+}
+
+/// The same as its receiver, which is an `R`, has read them. A parameter of an `#[on_rejected]` method has no default or alias.
+pub fn arguments_as_received<R: Context>(Undelivered(undelivered): &Undelivered) -> Cow<'_, Payload> {
+    let received = known_methods_of::<R>().as_received(&undelivered.event, &undelivered.args);
+    received.map_or(Cow::Borrowed(&undelivered.args), Cow::Owned)
 }
 
 /// Ends the event if a later build has added more to those arguments than the method `knows`. That build's method may have another name.

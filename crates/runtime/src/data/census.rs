@@ -11,9 +11,10 @@ use std::rc::Rc;
 use loom_engine::{Gap, Outline, PassedOver};
 use loom_protocol::message_pack::{Token, Tokens};
 use loom_protocol::schema::{Member, Type};
+use loom_protocol::values::write_map_header;
 
 use super::{Exact, Types, Walk};
-use crate::encoding::{decode_noting, rewrite};
+use crate::encoding::{Notes, decode_noting, rewrite};
 
 /// More options and newtypes than the decoder takes within one another.
 const MAX_REFERENCES: u8 = 128;
@@ -37,10 +38,42 @@ pub(crate) fn read_stored<T: Exact>(bytes: &[u8]) -> Result<Reading<T>, String> 
 /// The same, with whether a number was rounded to an `f32`.
 #[inline]
 pub(crate) fn read_telling_if_rounded<T: Exact>(bytes: &[u8]) -> Result<(Reading<T>, bool), String> {
-    let (value, notes) = decode_noting::<T>(bytes).map_err(|error| error.to_string())?;
+    let (value, notes) =
+        decode_noting::<T>(bytes).or_else(|error| decode_known(bytes).ok_or_else(|| error.to_string()))?;
     let may_lack_something = notes.has_read_untyped || (notes.items > 1 && Walk::items_in(&value) < notes.items);
     let passed_over = if may_lack_something { compare(bytes, &value)? } else { None };
     Ok((Reading { value, passed_over }, notes.has_rounded))
+}
+
+/// Reads a value without the members that a `T` lacks. `deny_unknown_fields` is for clients: another build may add or retire one.
+#[cold]
+pub(crate) fn decode_known<T: Exact>(bytes: &[u8]) -> Option<(T, Notes)> {
+    let described = Described::of::<T>();
+    let Census { unknown, shortened, .. } = described.census(bytes);
+    // A key of a map is no member, though the map is described as a struct.
+    let is_map = |place: &&Type| matches!(place, Type::Struct(members) if members.values().any(Member::is_entry));
+    if unknown.is_empty() || unknown.values().any(is_map) {
+        return None;
+    }
+    let (mut tokens, mut known) = (Tokens::new(bytes), Vec::new());
+    while tokens.bytes_left() > 0 {
+        let start = bytes.len() - tokens.bytes_left();
+        if unknown.contains_key(&start) {
+            tokens.skip().and_then(|_| tokens.skip())?;
+            continue;
+        }
+        match (tokens.read()?, shortened.get(&start)) {
+            (Token::Map(entries), Some(fewer)) => write_map_header(&mut known, entries - fewer),
+            _ => known.extend(&bytes[start..bytes.len() - tokens.bytes_left()]),
+        }
+    }
+    let (value, notes) = decode_noting(&known).ok()?;
+    Some((value, Notes { has_read_untyped: true, ..notes }))
+}
+
+/// What this build knows of an encoded `T`: that, decoded and encoded again. None if it is no `T`.
+pub(crate) fn recode<T: Exact>(bytes: &[u8]) -> Option<Vec<u8>> {
+    rewrite(&decode_noting::<T>(bytes).ok().or_else(|| decode_known(bytes))?.0).ok()
 }
 
 /// The members that a `T` lacks of the `bytes` from which it has been read.
@@ -82,6 +115,8 @@ struct Described {
 struct Census<'a> {
     /// Where the name of each member begins that the type lacks, with the struct that lacks it.
     unknown: BTreeMap<usize, &'a Type>,
+    /// Where each struct with such members begins, and how many it has.
+    shortened: BTreeMap<usize, u32>,
     /// Those of its sets and maps.
     keys: usize,
     /// Its `Some(None)`s, NaNs and infinities, where the type takes any value.
@@ -116,8 +151,9 @@ impl Described {
         })
     }
 
-    /// The decoder has taken these bytes for this type.
+    /// The parts of `bytes` that do not have this type's form are left out.
     fn census(&self, bytes: &[u8]) -> Census<'_> {
+        let start_of = |part: &[u8]| part.as_ptr().addr() - bytes.as_ptr().addr();
         let (mut census, mut open) = (Census::default(), vec![(&self.top, bytes)]);
         while let Some((place, value)) = open.pop() {
             let Some((first, parts)) = Tokens::new(value).split() else { continue };
@@ -135,11 +171,15 @@ impl Described {
                     open.extend(key.iter().flat_map(|place| entries.iter().map(|[key, _]| (&**place, *key))));
                 }
                 Some(structure) => {
+                    let whole = value;
                     for [key, value] in entries {
                         let Some(name) = text_of(key) else { continue };
                         match self.member(structure, name) {
                             Some(member) => open.push((&member.value, value)),
-                            None => _ = census.unknown.insert(key.as_ptr().addr() - bytes.as_ptr().addr(), structure),
+                            None => {
+                                census.unknown.insert(start_of(key), structure);
+                                *census.shortened.entry(start_of(whole)).or_default() += 1;
+                            }
                         }
                     }
                 }

@@ -1,6 +1,8 @@
 //! Holds each type's description against its decoder. Values are drawn from the description, so a part that it lacks is never read,
 //! and one that it has wrongly is refused.
 
+mod changes;
+
 use std::any::type_name;
 use std::borrow::Cow;
 use std::cmp::Reverse;
@@ -22,8 +24,8 @@ use proptest::collection::{hash_map, hash_set, vec};
 use proptest::prelude::*;
 use serde_json::Value as Json;
 
-use super::{Data, Raw, Types, read_stored};
-use crate::encoding::{decode, encode, recode};
+use super::{Data, Raw, Types, read_stored, recode};
+use crate::encoding::{decode, encode};
 use crate::{Address, Bounded, Name, Text};
 
 #[loom::context]

@@ -5,7 +5,7 @@
 use std::any::TypeId;
 use std::collections::BTreeMap;
 
-use loom_protocol::schema::{Member, OtherNames, Special, Type};
+use loom_protocol::schema::{Absence, Member, OtherNames, Type};
 
 use super::flaws::{Cause, Flaws};
 use super::{Data, Exact, JsonForm};
@@ -57,7 +57,7 @@ impl Spelling {
 
     /// A member that every value has.
     pub fn required(&self, value: Type) -> (String, Member) {
-        (self.name.to_owned(), Member { value, required: true, default: None, names: self.others() })
+        (self.name.to_owned(), Member { value, required: true, default: None, names: self.others(), absence: None })
     }
 
     fn others(&self) -> OtherNames {
@@ -121,6 +121,11 @@ impl Types {
         (name, Member { required, default, ..member })
     }
 
+    /// The same member, with a `skip_serializing_if`.
+    pub fn omitted((name, member): (String, Member)) -> (String, Member) {
+        (name, Member { absence: Some(Absence::Omitted), ..member })
+    }
+
     /// A struct with these members.
     pub fn structure(members: impl IntoIterator<Item = (String, Member)>) -> Type {
         Type::Struct(members.into_iter().collect())
@@ -144,7 +149,7 @@ impl Types {
             self.flaws.note::<Option<T>>(Cause::SomeIsNull(T::JSON_FORM));
         }
         let inner = T::describe(self);
-        let nils = self.nils(&inner, &mut Vec::new());
+        let nils = inner.nils(&self.definitions);
         let mut options = match inner {
             Type::Any => return Type::Any,
             Type::OneOf(options) => options,
@@ -154,24 +159,8 @@ impl Types {
             options.push(Type::Null);
         }
         // A `Some` around nil is written too, and only a type with as many options reads that.
-        options.extend((1..=nils).map(some_nil).filter(|it| !options.contains(it)).collect::<Vec<_>>());
+        options.extend((1..=nils).map(Type::some_nil).filter(|it| !options.contains(it)).collect::<Vec<_>>());
         Type::OneOf(options)
-    }
-
-    /// How many values of this type are nil within any number of `Some`s. Those that have been `seen` lead back to themselves.
-    fn nils<'a>(&'a self, of: &'a Type, seen: &mut Vec<&'a str>) -> usize {
-        match of {
-            Type::Null | Type::Special(Special::Json, _) => 1,
-            Type::Named(name) if !seen.contains(&name.as_str()) => {
-                seen.push(name);
-                self.definitions.get(name).map_or(0, |definition| self.nils(definition, seen))
-            }
-            Type::OneOf(options) => {
-                let own = (1..).take_while(|somes| options.contains(&some_nil(*somes))).count();
-                own + options.iter().map(|option| self.nils(option, seen)).max().unwrap_or(0)
-            }
-            _ => 0,
-        }
     }
 
     /// That of an `M`, which has such keys and values.
@@ -185,7 +174,16 @@ impl Types {
                 let is_option = matches!(&value, Type::OneOf(options) if options.contains(&Type::Null) && *options[0].form() != Type::Any);
                 let (value, default) = (&value, is_option.then(|| "null".to_owned()));
                 return Self::structure(variants.iter().filter_map(Type::variant).map(|(name, names)| {
-                    (name, Member { value: value.clone(), required: false, default: default.clone(), names })
+                    (
+                        name,
+                        Member {
+                            value: value.clone(),
+                            required: false,
+                            default: default.clone(),
+                            names,
+                            absence: Some(Absence::NoEntry),
+                        },
+                    )
                 }));
             }
             (KeyForm::Integer(min, max), Type::Integer { min: least, .. }) => {
@@ -237,10 +235,6 @@ impl Types {
     pub(crate) fn finish(self) -> BTreeMap<String, Type> {
         self.definitions
     }
-}
-
-fn some_nil(somes: usize) -> Type {
-    Type::Other(format!("{}None{}", "Some(".repeat(somes), ")".repeat(somes)))
 }
 
 /// The flaws of a `T`, at any depth.

@@ -229,6 +229,10 @@ impl<C, V: FieldVisitor<C>> FieldVisitor<C> for Reshaped<'_, V> {
         self.visitor.data::<K, T>(name, self.shape, inspect);
     }
 
+    fn reads(&mut self, name: &'static str, is_whole: fn(&[u8], &[u8]) -> bool) {
+        self.visitor.reads(name, is_whole);
+    }
+
     fn children<T: Context>(&mut self, _: &'static str) {}
 }
 

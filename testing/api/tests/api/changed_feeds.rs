@@ -1,6 +1,7 @@
 //! A feed's records outlive the build that recorded them.
 
 use loom::testing::{Sandbox, json};
+use loom_protocol::schema::{Field, Kind, Type};
 
 macro_rules! build {
     ($name:ident, $feed:literal, $retired:tt) => {
@@ -104,4 +105,25 @@ fn a_build_whose_type_does_not_read_a_feeds_old_records_is_refused() {
 
     let running = loom::application::<first::Market>().stored_schema();
     assert!(!loom::application::<retyped::Market>().stored_schema().ids(&running.kinds).contains(&running.id()));
+}
+
+ledger!(respelled, [], #[serde(rename(serialize = "cost"), alias = "cost")] price: u32, note: String);
+
+#[test]
+fn a_member_of_a_feeds_records_keeps_the_name_under_which_it_is_written() {
+    let refusal = Sandbox::<first::Market>::new().check_build::<respelled::Market>().unwrap_err();
+    assert!(refusal.contains("`trades.price` was written as `price`, and is written as `cost`"), "{refusal}");
+}
+
+#[test]
+fn a_name_that_retires_a_field_retires_no_feed() {
+    let mut old = loom::application::<trades::Market>().stored_schema();
+    let mut new = loom::application::<renamed::Market>().stored_schema();
+    new.kinds.push(Kind { name: "stall".into(), retired: ["trades".into()].into(), ..Kind::default() });
+    assert!(new.differences(&old.kinds)[0].change.contains("no longer has the feed `trades`"));
+
+    let field = Field { shape: "value".into(), key: None, value: Type::Bool, kept: None };
+    old.kinds[0].fields.insert("trades".into(), field);
+    let differences = loom::application::<retired::Market>().stored_schema().differences(&old.kinds);
+    assert!(differences[0].remedy.contains(r#"`"field:trades"` and `"feed:trades"`"#), "{differences:?}");
 }

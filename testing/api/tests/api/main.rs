@@ -24,6 +24,7 @@ mod large_contexts;
 mod large_intents;
 mod late_changes;
 mod later;
+mod let_in_builds;
 mod like_a_cluster;
 mod limits;
 mod marks;

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
+use loom_engine::{Builds, Standalone};
 use loom_protocol::schema::{Build, Kind, Type};
+use loom_protocol::{Caller, Encoding, Outcome, Payload, Role};
 
 #[test]
 fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
@@ -18,12 +20,13 @@ fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
     let [alone, formerly] = [is, was].map(|kind| Build { kinds: vec![kind.clone()] });
     assert!(alone.ids(&formerly.kinds).contains(&formerly.id()), "it is not taken for the same application");
 
-    // That release did not tell special types from their forms, and recorded no rules.
+    // That release did not tell special types from their forms, nor why a member may be missing, and recorded no rules.
     let is = &mut Kind { is_exact: false, rules: Default::default(), ..is.clone() };
     is.each_type(|part| match part {
         Type::OneOf(options) if *options[0].form() == Type::Any => *part = Type::Any,
         _ => *part = part.form().clone(),
     });
+    is.each_member(|_, member| member.absence = None);
     for (name, definition) in &was.types {
         assert_eq!(is.types.get(name), Some(definition), "{name}");
     }
@@ -90,4 +93,75 @@ fn a_narrower_key_passes_only_over_release_0_1_0_and_overwrites_no_value_that_it
     let new = old.force_upgrade::<WithChar>();
     assert_eq!(new.call("/", "rewrite", json!({})).unwrap_err().code, "handler_failed");
     assert_eq!(new.force_upgrade::<WithText>().call("/", "rewrite", json!({})).unwrap(), r#"Some({"ab": 1})"#);
+}
+
+/// That release recorded no keys, so the deploy check can't see the change. No build has declared the member there.
+#[test]
+fn a_key_that_has_lost_a_member_since_release_0_1_0_fails_its_event_and_stays_whole() {
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Tile {
+        x: u8,
+        floor: u8,
+    }
+
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct FlatTile {
+        x: u8,
+    }
+
+    #[loom::context]
+    struct Old {
+        #[expect(dead_code, reason = "only its schema is used")]
+        tiles: Value<BTreeMap<Tile, u8>>,
+    }
+
+    #[loom::events]
+    impl Old {}
+
+    #[loom::context]
+    struct New {
+        tiles: Value<BTreeMap<FlatTile, u8>>,
+    }
+
+    #[loom::events]
+    impl New {
+        #[event]
+        fn store_as_old(&self, cx: &Cx<Self>) {
+            cx.former::<Value<BTreeMap<Tile, u8>>>("tiles").set([(Tile { x: 1, floor: 2 }, 3)].into());
+        }
+
+        #[event]
+        fn rewrite(&self) {
+            self.tiles.update(|tiles| _ = tiles.insert(FlatTile { x: 9 }, 9));
+        }
+
+        #[event]
+        fn floors(&self, cx: &Cx<Self>) -> Vec<u8> {
+            cx.former::<Value<BTreeMap<Tile, u8>>>("tiles").get().keys().map(|tile| tile.floor).collect()
+        }
+    }
+
+    let (mut old, new) = (loom::application::<Old>().stored_schema(), loom::application::<New>().stored_schema());
+    old.kinds[0].is_exact = false;
+    old.kinds[0].each_type(|part| {
+        if let Type::Map { key, .. } = part {
+            *key = None;
+        }
+    });
+    assert_eq!(new.differences(&old.kinds), []);
+    let mut world = Standalone::new(loom::application::<New>(), 1);
+    world.set_builds(Builds::new(&new, &old.kinds));
+    let mut call = |event| {
+        let args = Payload { encoding: Encoding::Json, bytes: b"{}".into() };
+        match world.call(&Caller::new("ada", Role::Operator), &"/".parse().unwrap(), event, args) {
+            Outcome::Ok(_, result) => result.to_json().unwrap(),
+            Outcome::Rejected(_, rejection) => rejection.message.into(),
+            Outcome::Error(error) => panic!("{error:?}"),
+        }
+    };
+    call("store_as_old");
+    assert!(call("rewrite").as_str().is_some_and(|why| why.contains("the member `floor`")));
+    assert_eq!(call("floors"), json!([2]));
 }

@@ -75,3 +75,43 @@ fn so_is_a_member_of_an_args_struct() {
 fn so_is_a_narrower_type() {
     post_office!((attachment: u32) => attachment);
 }
+
+#[test]
+fn an_argument_comes_back_though_it_was_left_out_or_written_under_another_name() {
+    #[loom::data]
+    struct Gift {
+        #[serde(rename(serialize = "gold"), alias = "gold")]
+        coins: u32,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        items: Vec<String>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_wrapped: bool,
+    }
+
+    #[loom::context]
+    struct Office {
+        returned: Value<String>,
+    }
+
+    #[loom::events]
+    impl Office {
+        #[event]
+        fn mail(&self, cx: &Cx<Self>) {
+            cx.send(&cx.address()).receive(Gift { coins: 30, items: Vec::new(), is_wrapped: false });
+        }
+
+        #[internal]
+        fn receive(&self, #[args] _gift: Gift) -> Result<(), Refusal> {
+            Err(Refusal::Full)
+        }
+
+        #[on_rejected(Office::receive)]
+        fn take_back(&self, coins: Option<u32>, items: Vec<String>, is_wrapped: Option<bool>) {
+            self.returned.set(format!("{coins:?} {items:?} {is_wrapped:?}"));
+        }
+    }
+
+    let office = Sandbox::<Office>::new();
+    office.root().mail();
+    assert_eq!(office.inspect("/")["returned"], "Some(30) [] Some(false)");
+}

@@ -2,12 +2,10 @@
 
 import time
 
-import marks
 from lab import Cluster, CommandedCluster, check, outcome, poll
 
 
 @check
-@marks.open_bug("mark-7")
 def rejected_follow_up_comes_back_with_an_omitted_argument(control):
     """A gift is an `#[args]` struct whose list of items has `skip_serializing_if = "Vec::is_empty"`. Its receiver
     refuses it. The sender's `#[on_rejected]` method takes the coins and the items, and "may take any of the follow-up's

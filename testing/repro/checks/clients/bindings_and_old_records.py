@@ -2,13 +2,11 @@
 
 import subprocess
 
-import marks
 from lab import CommandedCluster, check, poll, require
 from support.attending_drivers import SHIMS, addresses_of, mono_program
 
 
 @check
-@marks.open_bug("plug-5")
 def new_bindings_do_not_read_an_old_record(control):
     """N335, P154. A deploy has a member of a feed's records written under another name. That build must be refused, or
     a C# consumer with its bindings must read the records from before it too. In the control both records are new."""

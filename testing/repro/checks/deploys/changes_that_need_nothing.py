@@ -2,7 +2,6 @@
 
 import os
 
-import marks
 from lab import check, outcome, poll, require
 from support.chosen_builds import ChosenBuilds
 
@@ -16,7 +15,6 @@ def move_root(cluster, node):
 
 
 @check
-@marks.open_bug("mark-5")
 def struct_that_denies_unknown_members_can_gain_one(control):
     """A bag has `deny_unknown_fields`, and the next build adds a member with a default. One node has that build, and
     writes the bag. The hero then moves to an old node, whose `update` uses only the coins. "Additions roll out one node
@@ -38,7 +36,6 @@ def struct_that_denies_unknown_members_can_gain_one(control):
 
 
 @check
-@marks.open_bug("mark-10")
 def unit_struct_stays_in_an_option(control):
     """A hero has a pass, which is a unit struct. The next build makes that value an `Option`, for which the manual asks
     "Nothing". Either the build is refused, or he still has it. The control is his badge, a struct with braces and no
@@ -52,7 +49,6 @@ def unit_struct_stays_in_an_option(control):
 
 
 @check
-@marks.open_bug("mark-11")
 def variant_with_a_doc_comment_can_be_added_to_keys(control):
     """A pouch is a `BTreeMap<Gem, u32>`. The next build adds a variant, for which the manual asks "Nothing", so it must
     be let in. That variant has a doc comment, and in the control it has none."""

@@ -2,7 +2,6 @@
 
 import os
 
-import marks
 from lab import check, poll, require
 from support.backup_world import scratch
 from support.chosen_builds import ChosenBuilds
@@ -15,7 +14,6 @@ def dead_letters(cluster):
 
 
 @check
-@marks.open_bug("steward-1")
 def retried_letter_keeps_a_retyped_argument(control):
     """docs/recovery.md: a retry is refused if a dead letter has a value for an argument that has been retired since.
 
@@ -35,7 +33,6 @@ def retried_letter_keeps_a_retyped_argument(control):
 
 
 @check
-@marks.open_bug("steward-2")
 def restored_timer_keeps_its_argument_after_a_canary(control):
     """docs/recovery.md: a restore is refused by a build that has retired an argument of the file's timers.
 

@@ -2,13 +2,11 @@
 
 import time
 
-import marks
 from lab import check, outcome, poll, require
 from support.chosen_builds import ChosenBuilds
 
 
 @check
-@marks.open_bug("mark-1")
 def omitted_member_keeps_its_value_under_a_new_default(control):
     """A hero's kit has a list of weapons, with `#[serde(default, skip_serializing_if = "Vec::is_empty")]`. He has sold
     them all, so an empty list is stored. The next build writes every member, and has a `#[serde(default)]` that gives
@@ -25,7 +23,6 @@ def omitted_member_keeps_its_value_under_a_new_default(control):
 
 
 @check
-@marks.open_bug("mark-4")
 def struct_that_denies_unknown_members_can_retire_one(control):
     """A bag has `deny_unknown_fields`. The next build removes its gems as the manual says: "Raise the `version`, and
     say so: `retired = ["bag.gems"]`". Either that build is refused, or it reads the bag's coins. The control is a sack
@@ -44,7 +41,6 @@ def struct_that_denies_unknown_members_can_retire_one(control):
 
 
 @check
-@marks.open_bug("mark-3")
 def retiring_a_member_in_one_place_spares_another(control):
     """A hero's goods are two bags of one type, for the arena and at the bank, and each bag has a purse. The next build
     has no gems in purses, and declares only `retired = ["goods.arena.purse.gems"]`. A build that drops a member
@@ -64,7 +60,6 @@ def retiring_a_member_in_one_place_spares_another(control):
 
 
 @check
-@marks.open_bug("mark-2")
 def retiring_a_field_spares_the_method_of_its_name(control):
     """A hero has a field `bonus`, and a timer that is to call his method `bonus(coins: 100)`. The next build gives up
     the field, with `retired = ["bonus"]`, and also renames that method's argument, which it does not declare. Either
@@ -84,7 +79,6 @@ def retiring_a_field_spares_the_method_of_its_name(control):
 
 
 @check
-@marks.open_bug("mark-6")
 def field_that_was_once_retired_is_still_held_to_its_conversion(control):
     """A map from floors to chests is given up, with `retired = ["chests"]`, of which the manual says "leave that
     there". A later build takes it up again as the manual says, by a higher `version` and `converts = ["chests"]`. Its
