@@ -14,6 +14,8 @@ Two rules, of which each ends the wrong `None`:
 - `Search::holder` gives none only if the directory has no entry, a restore has reserved the name, the event itself has removed the context, or the last address knows of a deletion. Otherwise it waits. No caller can tell the cases apart any more, so none can forget one.
 - A forwarding address stays while its address's owner has an overdue follow-up for the bucket of that name (`background/unheard.rs`). If another shard has the owner, that one is asked. This is what keeps `send_named`, `loom.find` and clients' calls by name right.
 
+A script then showed a sibling. If only the first of two changes is held back, the entry has the first path and the last, and the forwarding address between them expires. The name's alias stayed at the first, so follow-ups were rejected. It now goes to the path that was listed last.
+
 The options are in [the decision](../decisions/only-the-owner-confirms-a-copy.md).
 
 ## Cost

@@ -389,6 +389,7 @@ impl Relisting {
         let mut entry: Entry = cell.take().unwrap_or_default();
         // Only a unique name has an alias, for as long as it has an entry.
         let forwards_to: Option<Path> = Cell::new(bucket, ALIASES, key.as_bytes()).read();
+        let arrived_at = self.to.clone().filter(|_| self.from != self.to);
         if self.from != self.to {
             end_reservation(bucket, &key);
             for (path, change) in self.from.map(|from| (from, -1_i64)).into_iter().chain(self.to.map(|to| (to, 1))) {
@@ -403,8 +404,12 @@ impl Relisting {
         if !entry.is_empty() {
             cell.write(&entry);
         }
-        if forwards_to.is_some_and(|path| entry.get(&path).is_none_or(|count| *count < 0)) {
-            point_alias(bucket, &key, entry.iter().find(|(_, count)| **count > 0).map(|(path, _)| path), None);
+        let Some(forwards_to) = forwards_to else { return };
+        let is_listed = |path: &&Path| entry.get(*path).is_some_and(|count| *count > 0);
+        // An earlier change may be missing. Its path stays listed, but the forwarding addresses of those since then expire.
+        let latest = arrived_at.iter().chain([&forwards_to]).chain(entry.keys()).find(is_listed);
+        if latest != Some(&forwards_to) {
+            point_alias(bucket, &key, latest, None);
         }
     }
 }

@@ -148,3 +148,46 @@ fn only_the_last_address_or_the_directory_can_say_that_a_name_has_no_context() -
     assert_eq!(result(&town.reply(search)?), Value::Null);
     Ok(())
 }
+
+const EAST: &str = "/tower:east";
+const AT_EAST: &str = "/tower:east/tenant:ada";
+
+#[test]
+fn a_name_leads_past_a_change_that_the_directory_has_missed_to_the_latest_that_it_has_heard() -> Verdict {
+    let mut town = town(false)?;
+    town.cluster.stop_holding();
+    town.call(("/", "build", json!({"tower": "east"})))?;
+    town.cluster.hold(|packet| (packet.from, packet.to) == (1, 0) && carries!(packet, BetweenShards::FollowUp(_)));
+    town.call(("/", "rehouse", json!({"from": NORTH, "to": SOUTH})))?;
+    town.call(("/", "rehouse", json!({"from": SOUTH, "to": EAST})))?;
+    town.run_for(ms(5 * WINDOW_MS))?;
+    ask(&mut town, "/", "pay")?;
+    town.run_for(ms(1000))?;
+    assert_eq!([ask(&mut town, "/", "seek")?, ask(&mut town, AT_EAST, "coins")?], [json!(AT_EAST), json!(1)]);
+    Ok(())
+}
+
+/// A payment has been shown the way to the north tower, and is held up for so long. Ada leaves meanwhile.
+fn is_paid_after(wait_ms: u64) -> Result<bool, Violation> {
+    let mut town = town(false)?;
+    town.release_all();
+    town.cluster.hold(|packet| packet.to == 1 && carries!(packet, BetweenShards::FollowUp(_)));
+    ask(&mut town, "/", "pay")?;
+    town.await_held()?;
+    town.call(("/", "rehouse", json!({"from": NORTH, "to": SOUTH})))?;
+    town.run_for(ms(wait_ms))?;
+    town.release_all();
+    town.run_for(ms(5000))?;
+    Ok(ask(&mut town, AT_SOUTH, "coins")? == 1)
+}
+
+#[test]
+fn a_follow_up_by_name_goes_after_a_receiver_that_has_left_since_it_asked() {
+    assert!(is_paid_after(WINDOW_MS / 2).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "copies-1")]
+fn a_follow_up_by_name_asks_again_if_the_forwarding_address_has_expired_since() {
+    assert!(is_paid_after(5 * WINDOW_MS).unwrap(), "copies-1: it is rejected, though its receiver has the name");
+}
