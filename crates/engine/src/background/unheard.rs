@@ -13,7 +13,6 @@ use crate::core::Core;
 use crate::message::{BetweenShards, Departed};
 use crate::records::{Pending, queue_key, split_key};
 use crate::state::{Slot, Subtree};
-use crate::txn::Participant;
 
 /// The shard's clock is read so many times in a retry window.
 const READINGS: u32 = 8;
@@ -79,13 +78,19 @@ impl Unheard {
         allowed
     }
 
-    pub(crate) fn handle_query(&self, core: &mut Core, participant: &Participant, mut query: Box<Departed>) {
+    /// `oldest_writer` gives the clock of the oldest intent that will change something in a subtree.
+    pub(crate) fn handle_query(
+        &self,
+        core: &mut Core,
+        oldest_writer: impl Fn(&Subtree) -> u64,
+        mut query: Box<Departed>,
+    ) {
         let Some(owner) = query.address.parent() else { return };
         if !core.state.map.owns(&owner) {
             if let Some(next) = core.next_hop(&owner, &mut query.redirects) {
                 core.outbox.to_shard(next, BetweenShards::QueryRelisted(query));
             }
-        } else if participant.oldest_in(&Subtree::whole(owner.clone())).writing > self.overdue_up_to
+        } else if oldest_writer(&Subtree::whole(owner.clone())) > self.overdue_up_to
             && !self.is_overdue(core, &owner, &query.address, query.before_ms)
         {
             core.outbox.to_shard_after_commit(query.asker, BetweenShards::Relisted(query));

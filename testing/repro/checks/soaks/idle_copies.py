@@ -31,8 +31,7 @@ class Record:
         self.published, self.first_read, self.rooms = {}, {}, {}
         self.paid, self.counts = collections.Counter(), collections.Counter()
 
-    def call(self, to, event, **args):
-        # A call that waits for a shard may outlast its id, so each goes to a node that runs.
+    def call(self, to, event, /, **args):
         reply = self.cluster.call(to, event, args, node=self.draws.choice(sorted(self.up)), timeout=3)
         require(lab.is_ok(reply), f"`{event}` {args} at {to}: {reply}")
         self.counts[event] += 1
@@ -60,7 +59,6 @@ class Record:
         self.demand(reply["ok"] == address, f"{address} was found at {reply['ok']}")
 
     def travel(self, hero):
-        """Without the root's shard a search would wait, so only an event that has it at hand travels."""
         start = self.rooms[hero]
         told, to = (self.draws.choice(sorted(self.up - {start})) for _ in range(2))
         rooms = {"from": f"/room:{start}", "told": f"/room:{told}", "to": f"/room:{to}"}
@@ -89,7 +87,7 @@ class Record:
 
     def outage(self, sort):
         cluster, node = self.cluster, self.draws.randrange(NODES)
-        self.counts[sort] += 1
+        self.counts[getattr(sort, "name", sort)] += 1
         self.up.remove(node)
         cluster.processes[node].send_signal(signal.SIGSTOP) if sort == "pause" else cluster.stop(node, sort)
         if node != self.root:
