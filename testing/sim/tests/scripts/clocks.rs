@@ -6,7 +6,7 @@ use loom_sim::{Shape, Simulation, Violation, Weather};
 use serde_json::json;
 
 use crate::belfry::*;
-use crate::stage::{Script, Verdict, committed, ms, path};
+use crate::stage::{Script, Verdict, carries, committed, ms, path};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -429,7 +429,8 @@ fn stamp_of(town: &mut Town, to: &'static str, event: &'static str) -> Result<St
 #[test]
 fn only_events_that_do_not_conflict_have_stamps_against_real_time() -> Verdict {
     let mut town = town(&Shape::of(5), &[NORTH, SOUTH, BELL])?;
-    // The next leaders of these shards lose the time for which they have been idle.
+    // The next leaders of these shards lose the time for which they have been idle, and the root's shard does not tell them of it.
+    town.cluster.hold(|packet| carries!(packet, BetweenShards::Binding(_)));
     for (to, event) in [(SOUTH, "diary"), (BELL, "count")] {
         let shard = town.shard_of((to, event, json!({})))?;
         town.run_for(ms(10_000))?;
