@@ -11,9 +11,17 @@ from pathlib import Path
 from .driving import LOOM, ROOT, driver, expect, run
 from .real import EMBERFALL, once_up
 
-PORT = 17702
+NAME, PORT = "game.test", 17702
 # Longer than any client gives a handshake.
 LOOK_UP_SECONDS = 6
+
+
+async def name_server(folder: Path, hosts: list[str]) -> dict[str, str]:
+    """The variables with which a program finds these hosts under `NAME`."""
+    library = folder / "names.so"
+    await run("cc", "-shared", "-fPIC", ROOT / "testing/system/tests/node/names.c", "-o", library)
+    (folder / NAME).write_text("".join(f"{host}\n" for host in hosts))
+    return {"LD_PRELOAD": str(library), "NAMES": str(folder)}
 
 
 async def through_trouble(languages: list[str]) -> None:
@@ -21,18 +29,15 @@ async def through_trouble(languages: list[str]) -> None:
     dropping, hanging, good = (f"{network}.{host}" for host in (1, 2, 3))
     async with contextlib.AsyncExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        library = folder / "names.so"
-        await run("cc", "-shared", "-fPIC", ROOT / "testing/system/tests/node/names.c", "-o", library)
+        variables = await name_server(folder, [dropping, hanging, good])
         # A listener whose queue is full drops further attempts without a word.
         stack.enter_context(socket.create_server((dropping, PORT), backlog=0))
         stack.enter_context(socket.create_connection((dropping, PORT)))
         stack.enter_context(socket.create_server((hanging, PORT)))
-        (folder / "game.test").write_text(f"{dropping}\n{hanging}\n{good}\n")
         (folder / "slow").write_text(str(LOOK_UP_SECONDS))
 
         loom = [LOOM, "--address", f"{good}:{PORT}"]
-        variables = {"LD_PRELOAD": str(library), "NAMES": str(folder)}
-        options = {"addresses": [f"game.test:{PORT}"], "max_connections": 1}
+        options = {"addresses": [f"{NAME}:{PORT}"], "max_connections": 1}
         async with node(folder, good):
             await once_up(*loom, "init", "--tolerate", "0")
             await run(*loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
@@ -51,7 +56,7 @@ async def through_trouble(languages: list[str]) -> None:
 @contextlib.asynccontextmanager
 async def node(folder: Path, host: str) -> AsyncIterator[None]:
     flags = ["--name", "n0", "--data", f"{folder}/data", "--listen", f"{host}:{PORT}", "--peer-listen", f"{host}:0"]
-    flags += ["--allow-sites", "game.test"]
+    flags += ["--allow-sites", NAME]
     process = await asyncio.create_subprocess_exec(
         EMBERFALL, "node", *flags, "--cores", "1", "--insecure", stderr=asyncio.subprocess.DEVNULL
     )

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import functools
 import itertools
 import json
 import logging
@@ -11,13 +12,16 @@ import random
 import re
 import signal
 import struct
+import tempfile
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosed
 
 from .driving import HERE, MAX_WAIT, Failure, driver, expect, parse_json
+from .names import NAME, name_server
 
 # The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
 CLOCK_OFFSET = 86_400
@@ -30,6 +34,7 @@ LONG_SILENCE_MS = 60_000
 # For how long a script lets every node fail, while it waits for the client to do something.
 MAX_OUTAGE = 60
 NEXT_DIALLED = object()
+UNAVAILABLE = {"code": "unavailable", "message": "", "retry": True}
 
 # Connections are broken here on purpose.
 logging.getLogger("websockets").setLevel(logging.CRITICAL)
@@ -101,11 +106,16 @@ class Stage:
         self.mirror_ids = set()
         # What each of some connections answers to every `subscribe`.
         self.repelling = {}
-        # While the cluster is failing: the error for every request, and when each has come on which connection.
-        self.failure = None
+        self.is_all_failing = False
+        # When each request has come that a failing node has refused, and on which connection.
         self.refused = []
         # Set once the client has been stopped at its next ping.
         self.suspension = None
+        # The nodes to which a balancer leads the next dials. The last takes all further ones.
+        self.balanced = []
+        # The nodes that refuse every request, even while the others serve.
+        self.cut_off = set()
+        self.node_names = {}
         self.marked_at = self.latest_arrival = 0
 
     def now_ms(self):
@@ -130,9 +140,11 @@ class Stage:
     async def serve(self, socket):
         self.sockets.append(socket)
         address = "%s:%d" % socket.local_address
-        hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": self.now_ms()}))
+        node = self.node_names[socket] = self.balanced[0] if self.balanced else address
+        self.balanced = self.balanced[1:] or self.balanced
+        hello = lambda: socket.send(json.dumps({"op": "hello", "node": node, "time": self.now_ms()}))
         presented = socket.request.headers.get("Authorization", "").removeprefix("Bearer ")
-        place = {"node": address, "path": socket.request.path}
+        place = {"node": node, "path": socket.request.path}
         with contextlib.suppress(ConnectionClosed):
             await hello()
             async for frame in socket:
@@ -149,18 +161,21 @@ class Stage:
                         await hello()
                     elif message["op"] == "subscribe" and socket in self.repelling:
                         await socket.send(json.dumps(self.repelling[socket]))
-                    elif self.failure and message["op"] in ("call", "subscribe", "mirror"):
+                    elif self.is_failing(node) and message["op"] in ("call", "subscribe", "mirror"):
                         await self.refuse(socket, message)
                     elif message["op"] != "auth" or presented:
                         self.heard.append((socket, time.monotonic(), {"token": presented, **place, **message}))
                         self.news.set()
                     presented = message.get("token", presented)
 
+    def is_failing(self, node):
+        return self.is_all_failing or node in self.cut_off
+
     async def refuse(self, socket, request):
         self.refused.append((time.monotonic(), socket))
         names = {"call": ("client", "seq"), "subscribe": ("context",), "mirror": ("id",)}[request["op"]]
         op = "reply" if request["op"] == "call" else "error"
-        await socket.send(json.dumps({"op": op, **{name: request[name] for name in names}, **self.failure}))
+        await socket.send(json.dumps({"op": op, **{name: request[name] for name in names}, "error": UNAVAILABLE}))
 
     async def await_refusals(self, are_as_wanted, complaint):
         deadline = time.monotonic() + MAX_OUTAGE
@@ -234,7 +249,20 @@ class Stage:
             case ["accept", variable]:
                 self.revoked.remove(self.variables[variable])
             case ["failing"]:
-                self.failure = {"error": {"code": "unavailable", "message": "", "retry": True}}
+                self.is_all_failing = True
+            case ["recovery"]:
+                self.is_all_failing = False
+            case ["balancer", *nodes]:
+                self.balanced = self.fill(nodes)
+            case ["cut", "off", *nodes]:
+                self.cut_off |= {self.fill(node) for node in nodes}
+            case ["strand"]:
+                self.cut_off |= set(self.node_names.values())
+            case ["open", most]:
+                count = sum(socket.close_code is None for socket in self.sockets)
+                expect(count <= int(most), f"the client has {count} connections open")
+            case ["dials", most]:
+                expect(len(self.sockets) <= int(most), f"the client has made {len(self.sockets)} connections")
             case ["settles", variable, ms, most]:
                 has_settled = lambda: self.has_settled(self.variables[variable], int(ms) / 1000, int(most))
                 await self.await_refusals(has_settled, "the client has not settled there")
@@ -248,10 +276,9 @@ class Stage:
             case ["lag", ms]:
                 self.lag = int(ms) / 1000
             case [name, "misleads", event, count]:
-                error = {"code": "unavailable", "message": "", "retry": True}
                 for number in range(int(count)):
                     via = f"{self.variables['$spare']}/nowhere{number}"
-                    await self.step([name, "answers", event], {"error": error, "via": via})
+                    await self.step([name, "answers", event], {"error": UNAVAILABLE, "via": via})
                     await self.step([name, "<"], {"event": event})
             case ["within", ms]:
                 elapsed = (self.latest_arrival - self.marked_at) * 1000
@@ -350,15 +377,23 @@ async def play(script, language):
     stage = Stage()
     options = {"nodes": 2, "silence_ms": LONG_SILENCE_MS, **script.options}
     settings = {"subprotocols": ["loom.json"], "ping_interval": None, "max_size": None}
-    servers = [
-        await serve(stage.serve, "127.0.0.1", 0, process_request=stage.check_request, **settings)
-        for _ in range(options["nodes"] + 1)
-    ]
+    listen = functools.partial(serve, stage.serve, process_request=stage.check_request, **settings)
+    servers = [await listen("127.0.0.1", 0) for _ in range(options["nodes"] + 1)]
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
     options["addresses"] = [options.get("form", "%s") % it for it in options["addresses"]]
+    variables, named, folders = {}, [], contextlib.ExitStack()
+    if "named" in options:
+        # The name's nodes share the port of the first, which no other script can then have.
+        port = servers[1].sockets[0].getsockname()[1]
+        hosts = [f"127.0.0.{number + 1}" for number in range(options["named"])]
+        servers += [await listen(host, port) for host in hosts[1:]]
+        variables = await name_server(Path(folders.enter_context(tempfile.TemporaryDirectory())), hosts)
+        options["addresses"] = [f"{NAME}:{port}"]
+        named = [f"{host}:{port}" for host in hosts]
     stage.lag = options.get("lag_ms", 0) / 1000
     stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000, "$floats": FLOATS}
     stage.variables |= {"$spare_url": f"ws://{spare}/n3", "$secure_spare": f"wss://{spare}"}
+    stage.variables |= {f"$host{number}": node for number, node in enumerate(named, 1)}
     if "tokens" in options:
         stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]
@@ -368,7 +403,7 @@ async def play(script, language):
         options["only_token"] = stage.variables["$token1"] = token(*options["only_token"])
     place = "the start"
     try:
-        async with driver(language, options) as stage.driver:
+        async with driver(language, options, variables) as stage.driver:
             # A program's start is no part of any promise.
             stage.match({"connected": True}, await stage.driver.report("client", wait=60))
             for place, words, value in script.steps:
@@ -382,3 +417,4 @@ async def play(script, language):
             socket.transport.abort()
         for server in servers:
             server.close()
+        folders.close()

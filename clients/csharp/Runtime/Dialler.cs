@@ -53,12 +53,12 @@ namespace Loom
         /// Races the host's addresses, much as RFC 8305 describes, and tells <paramref name="noteAttempt"/> of each that it dials.
         /// Cancelling <paramref name="closing"/> closes the connection, now or at any later time.
         /// </summary>
-        public async Task<WebSocket> Open(string address, string token, Action noteAttempt, CancellationToken closing)
+        public async Task<WebSocket> Open(string address, Order order, string token, Action noteAttempt, CancellationToken closing)
         {
             if (token != null && token.Any(char.IsControl)) throw new IOException("the token has a control character");
             var uri = Endpoint.UriOf(address, usesTls);
             var resolver = resolvers.GetOrAdd(address, _ => new Resolver(uri.DnsSafeHost));
-            var untried = new Queue<IPAddress>(await resolver.Resolve(closing));
+            var untried = new Queue<IPAddress>(await resolver.Resolve(order, closing));
             var attempts = new Dictionary<Task<WebSocket>, Attempt>();
             try
             {
@@ -70,6 +70,7 @@ namespace Loom
                         var attempt = new Attempt { Host = untried.Dequeue() };
                         closing.Register(attempt.Closing.Cancel);
                         noteAttempt();
+                        resolver.NoteDial(attempt.Host);
                         attempts.Add(OpenAt(attempt.Host, uri, token, attempt.Closing.Token), attempt);
                     }
                     var rivals = attempts.Keys.ToList<Task>();

@@ -66,6 +66,10 @@ namespace Loom
         /// <summary>Until then it is avoided, since its node may be cut off from the others.</summary>
         public double SuspectUntil { get; set; }
         public double SuspectedAt { get; set; }
+        /// <summary>The client has run out of patience with it since it last served.</summary>
+        public bool HasFailed { get; set; }
+        /// <summary>As its <c>hello</c> has told.</summary>
+        public string NodeName { get; private set; } = "";
         /// <summary>The subject and role of the token that was presented last.</summary>
         public string Caller { get; private set; } = "";
 
@@ -155,7 +159,7 @@ namespace Loom
             {
                 DialledAt = Clock.Now;
                 pingedAt.Enqueue(DialledAt);
-                wire = new Wire(pool.Dialler, Node.Address, token);
+                wire = new Wire(pool.Dialler, Node.Address, IsCandidate ? Order.InTurn : Order.AsBefore, token);
             }
             else if (token != presented && pool.Tokens.HasExpired(presented))
             {
@@ -193,7 +197,7 @@ namespace Loom
                 message = new JsonObject { { "op", op }, { "client", message["client"] }, { "seq", message["seq"] }, { "error", declined } };
             }
             if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
-            else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
+            else if (op == "hello") HandleHello(message["node"].TextOrNull ?? "", message["time"].IntegerOrZero, heardAt);
             else if (IsOpen) pool.HandleMessage(this, message);
         }
 
@@ -210,7 +214,7 @@ namespace Loom
             return mayGetAnother;
         }
 
-        void HandleHello(long clusterMs, double heardAt)
+        void HandleHello(string nodeName, long clusterMs, double heardAt)
         {
             // The `hello` may have waited through the sleep.
             pool.NoticeWaking();
@@ -220,6 +224,7 @@ namespace Loom
             // A handshake takes three round trips with TLS.
             vigil.NoteRoundTrip((heardAt - wire.AttemptedAt) / 3 * Vigil.BeatsPerSilence / pool.Silence);
             IsOpen = true;
+            NodeName = nodeName;
             OpenedAt = heardAt;
             pool.HandleOpened(this);
             IsCandidate = false;

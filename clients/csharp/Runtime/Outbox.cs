@@ -31,6 +31,8 @@ namespace Loom
         const int WidestWindow = 256;
         /// <summary>A correction of the clock by less than this may be the network's delay.</summary>
         const long ClockSlackMs = 1000;
+        /// <summary>A session that is stranded tells the pool so this often, since its node may hold a call for seconds.</summary>
+        const double Reminder = 0.5;
         const string Misdated = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
         const string OtherCaller = "the token is now another caller's, and an earlier copy of the call may have taken effect";
 
@@ -45,6 +47,8 @@ namespace Loom
         double nextDeadline = double.PositiveInfinity;
         /// <summary>Rounds of sending again since the last outcome.</summary>
         int setbacks;
+        /// <summary>When it last told the pool that its patience had run out, if it has found no sound link since.</summary>
+        double? strandedAt;
         /// <summary>Nothing is sent before this, since the node would refuse it.</summary>
         double? waitUntil;
         /// <summary>The wait is the pause that came with a declined call, so nothing cuts it short.</summary>
@@ -100,6 +104,7 @@ namespace Loom
             }
             RemoveAt(index);
             setbacks = 0;
+            strandedAt = null;
             progressAt = Clock.Now;
             callbacks.Add(() => call.Settle(reply));
         }
@@ -112,7 +117,18 @@ namespace Loom
                 pool.Suspect(link, Errand.Call);
                 Use(null);
             }
+            else if (link?.IsOpen == true && strandedAt != null)
+            {
+                if (Clock.Now - strandedAt > Reminder) Strand();
+                if (pool.IfSound(link) == null && pool.IfSound(pool.Primary) != null) Use(null);
+            }
             Send();
+        }
+
+        void Strand()
+        {
+            strandedAt = Clock.Now;
+            pool.Suspect(link, Errand.Call);
         }
 
         public void Abandon(LoomException error)
@@ -125,7 +141,11 @@ namespace Loom
             pool.NoticeWaking();
             var now = Clock.Now;
             GiveUpLate(now);
-            if (IsEmpty) return;
+            if (IsEmpty)
+            {
+                strandedAt = null;
+                return;
+            }
             if (now >= waitUntil) EndWait(now);
             if (link == null || link.IsClosed) Use(pool.Primary);
             while (link != null && waitUntil == null && inFlight < Math.Min(open.Count, window))
@@ -164,7 +184,9 @@ namespace Loom
             isPaused = isDeclined;
             inFlight = 0;
             // No other node would shorten the wait for an overloaded shard.
-            if (error["code"].TextOrNull == "overloaded") progressAt = waitUntil.Value;
+            if (error["code"].TextOrNull != "overloaded") return;
+            progressAt = waitUntil.Value;
+            strandedAt = null;
         }
 
         void EndWait(double now)
@@ -172,7 +194,7 @@ namespace Loom
             waitUntil = null;
             isPaused = false;
             if (link == null || now - progressAt <= Pool.PatienceWithErrors) return;
-            pool.Suspect(link, Errand.Call);
+            Strand();
             if (pool.Primary != link) Use(null);
         }
 
@@ -180,6 +202,7 @@ namespace Loom
         void Use(Link next)
         {
             link = next;
+            if (pool.IfSound(link) != null) strandedAt = null;
             inFlight = 0;
             if (!isPaused) waitUntil = null;
             progressAt = Math.Max(Clock.Now, waitUntil ?? 0);

@@ -15,7 +15,8 @@ namespace Loom
         public bool HasWorked;
         /// <summary>Only a given address has more than one.</summary>
         public readonly List<Link> Links = new List<Link>();
-        public double SuspectUntil;
+        /// <summary>Until when each node behind it is avoided, by the name in its <c>hello</c>.</summary>
+        public readonly Dictionary<string, double> Suspects = new Dictionary<string, double>();
         public double SuspectedAt;
         public double RedialAt;
         /// <summary>Connections in a row that failed or soon ended.</summary>
@@ -36,7 +37,8 @@ namespace Loom
     /// is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for one that
     /// works, and a client that has seen its network <i>strained</i> is slower to look for one.
     /// A <i>given</i> address, one of the options, may be a load balancer, and the only one that can be reached. So it is dialled
-    /// again while its connection is in trouble, and no dial of a <i>hint</i> from <c>via</c> delays it.
+    /// again while its connections are in trouble, until it leads to a node that is not, and no dial of a <i>hint</i> from
+    /// <c>via</c> delays it.
     /// </remarks>
     sealed class Pool
     {
@@ -44,8 +46,10 @@ namespace Loom
         public const double PatienceWithErrors = 2;
         /// <summary>A node answers within 5 s. After this long a request is taken as lost.</summary>
         public const double Overdue = 6;
-        /// <summary>A node that has failed in either way is avoided for this long.</summary>
-        const double Suspicion = 5;
+        /// <summary>A node that has failed in either way is avoided for a whole roam.</summary>
+        const double Suspicion = 7;
+        /// <summary>An address that has two links which answer is dialled again only for this long after one has failed the client.</summary>
+        const double SearchLasts = 3;
         /// <summary>A node that has turned a feed away is avoided for this long, in which several more can be tried.</summary>
         const double Shunning = 30;
         /// <summary>Further addresses in <c>via</c> are ignored.</summary>
@@ -99,6 +103,8 @@ namespace Loom
         KnownNode baseNode;
         /// <summary>When the next given address may be dialled to be the primary, and when the next hint.</summary>
         double nextHedge, nextHintHedge;
+        /// <summary>When an address that has two links which answer may next be dialled.</summary>
+        double nextSearch;
         /// <summary>When the latest spell of haste began. There is one in every <see cref="StrainLasts"/> at most, for the allowed silence.</summary>
         double hastyFrom = double.NegativeInfinity;
         double strainedUntil;
@@ -255,20 +261,24 @@ namespace Loom
         public void HandleService(Link link, Errand errand)
         {
             baseNode = link.Node;
+            link.HasFailed = false;
             roaming.HandleService(errand);
         }
 
         public void Suspect(Link link, Errand errand, double seconds = Suspicion)
         {
             var course = roaming.HandleSetback(errand);
+            link.HasFailed = true;
             if (course == Course.Leave)
             {
-                link.SuspectUntil = link.Node.SuspectUntil = Math.Max(link.SuspectUntil, Clock.Now + seconds);
+                var suspects = link.Node.Suspects;
+                foreach (var cleared in suspects.Where(it => it.Value <= Clock.Now).ToList()) suspects.Remove(cleared.Key);
+                link.SuspectUntil = suspects[link.NodeName] = Math.Max(link.SuspectUntil, Clock.Now + seconds);
                 link.SuspectedAt = link.Node.SuspectedAt = Clock.Now;
             }
             else if (course == Course.Return)
             {
-                foreach (var node in nodes.Values) node.SuspectUntil = 0;
+                foreach (var node in nodes.Values) node.Suspects.Clear();
                 foreach (var other in links) other.SuspectUntil = 0;
             }
             ChoosePrimary();
@@ -322,6 +332,18 @@ namespace Loom
                 link.Close("another node answered first");
                 return;
             }
+            double suspectUntil;
+            if (link.Node.Suspects.TryGetValue(link.NodeName, out suspectUntil)) link.SuspectUntil = suspectUntil;
+            var others = link.Node.Links.FindAll(other => other != link && IsResponsive(other));
+            if (link.IsCandidate && others.Count >= 2)
+            {
+                if (others.Exists(other => other.NodeName == link.NodeName))
+                {
+                    link.Close("it leads to the same node");
+                    return;
+                }
+                others.OrderBy(other => other.SuspectedAt).First().Close("the node does not serve");
+            }
             // A slow handshake alone is no sign: a first connection often has one.
             var followsSilence = link.IsCandidate && link.OpenedAt - lastSilenceAt < StrainLasts;
             if (followsSilence && link.OpenedAt - link.DialledAt > Silence) NoteStrain();
@@ -355,7 +377,7 @@ namespace Loom
             if (now - link.OpenedAt > LongestRedial) node.Failures = 0;
             // The jitter keeps a dead node's clients from all coming back at once.
             var wait = Math.Min(FirstRedial * (1 << Math.Min(node.Failures++, 8)), LongestRedial);
-            node.RedialAt = now + wait * (1 - random.NextDouble() / 2);
+            node.RedialAt = now + roaming.Jittered(wait);
             node.Links.Remove(link);
             node.LastFault = why;
             if (double.IsInfinity(link.OpenedAt)) NoteFailedDial(node, link);
@@ -377,8 +399,7 @@ namespace Loom
             foreach (var link in links)
             {
                 if (link.IsOpen && link.Silences >= allowed && Clock.Now >= GraceUntil(link)) LeaveSilent(link);
-                else if (link != Primary && Clock.Now - link.UsedAt > (link.FedAt == null ? UnusedLifetime : LeftLifetime))
-                    link.Close("no longer needed");
+                else if (link != Primary && IsSpent(link)) link.Close("no longer needed");
             }
             links.RemoveAll(link => link.IsClosed);
             ChoosePrimary();
@@ -391,6 +412,10 @@ namespace Loom
         {
             foreach (var link in links) link.Close("the client is closed");
         }
+
+        /// <remarks>A link that is kept through a stay would be tried after it, in place of a node that has not failed yet.</remarks>
+        bool IsSpent(Link link) =>
+            (link.HasFailed && roaming.IsStaying) || Clock.Now - link.UsedAt > (link.FedAt == null ? UnusedLifetime : LeftLifetime);
 
         /// <remarks>A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.</remarks>
         void LeaveSilent(Link link)
@@ -445,21 +470,23 @@ namespace Loom
             else nextHintHedge = next;
             // A given address has a head start, unless it has just failed.
             if (isGiven && best.LastDial == DialResult.None) nextHintHedge = Math.Max(nextHintHedge, now + FirstHedge * Patience);
+            if (best.Links.Count > 0) nextSearch = now + roaming.Jittered(LongestRedial);
             Dial(best, true).Poll();
         }
 
-        /// <summary>Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster.</summary>
+        /// <summary>Whether it may be dialled to be the primary. Two links that answer but can't serve may point to the cluster.</summary>
         bool IsDue(KnownNode node)
         {
             if (Clock.Now < node.RedialAt || (node.Links.Count > 0 && !node.IsGiven)) return false;
             if (node.Links.Exists(link => link.IsCandidate && Clock.Now - link.DialledAt < DialAgainAfter)) return false;
-            return node.Links.Count(IsResponsive) < 2;
+            var isSearchDue = Clock.Now >= nextSearch && Clock.Now - node.SuspectedAt < SearchLasts;
+            return isSearchDue || node.Links.Count(IsResponsive) < 2;
         }
 
         Link Dial(KnownNode node, bool isCandidate)
         {
+            var link = new Link(node, this, isCandidate);
             // A further link may lead to another node.
-            var link = new Link(node, this, isCandidate) { SuspectUntil = node.Links.Count == 0 ? node.SuspectUntil : 0 };
             if (node.Links.Count == 0) link.SuspectedAt = node.SuspectedAt;
             node.Links.Add(link);
             links.Add(link);

@@ -8,6 +8,10 @@ using System.Threading.Tasks;
 
 namespace Loom
 {
+    /// <summary>Which of a name's addresses comes first: the one that has worked last, or the one that was dialled longest ago.</summary>
+    /// <remarks>A client that needs another node takes them in turn, since a node that is cut off says <c>hello</c> as quickly as any.</remarks>
+    enum Order { AsBefore, InTurn }
+
     /// <summary>Looks one host up, and keeps its last good addresses for when the name server is down. Any thread may use it.</summary>
     sealed class Resolver
     {
@@ -20,6 +24,8 @@ namespace Loom
         readonly object gate = new object();
         volatile IPAddress[] found = Array.Empty<IPAddress>();
         volatile IPAddress worked;
+        /// <summary>The addresses that have been dialled, the latest last.</summary>
+        volatile IPAddress[] dialled = Array.Empty<IPAddress>();
         Task<Exception> lookUp;
         double askedAt;
 
@@ -30,8 +36,13 @@ namespace Loom
 
         public void NoteSuccess(IPAddress address) => worked = address;
 
+        public void NoteDial(IPAddress address)
+        {
+            lock (gate) dialled = dialled.Where(it => !it.Equals(address) && found.Contains(it)).Concat(new[] { address }).ToArray();
+        }
+
         /// <summary>At least one address, the best first.</summary>
-        public async Task<IEnumerable<IPAddress>> Resolve(CancellationToken closing)
+        public async Task<IEnumerable<IPAddress>> Resolve(Order order, CancellationToken closing)
         {
             IPAddress literal;
             if (IPAddress.TryParse(host, out literal)) return new[] { literal };
@@ -51,9 +62,11 @@ namespace Loom
             await Task.WhenAny(answer, Task.Delay(TimeSpan.FromSeconds(wait), closing));
             var known = found;
             if (known.Length == 0) throw (answer.IsCompleted ? answer.Result : null) ?? new IOException("the name server has not answered");
-            // An address that has worked comes first. If the name has left it, it comes last, since a name server can be wrong.
+            // If the name has left the address that has worked, that comes last, since a name server can be wrong.
             var last = new[] { worked }.Where(address => address != null).ToArray();
-            return last.Where(known.Contains).Concat(known).Concat(last).Distinct();
+            var earlier = dialled;
+            var first = order == Order.InTurn ? known.Except(earlier).Concat(earlier) : last;
+            return first.Where(known.Contains).Concat(known).Concat(last).Distinct();
         }
 
         /// <summary>Returns why it failed, if it did.</summary>

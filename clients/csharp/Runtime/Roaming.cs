@@ -21,8 +21,8 @@ namespace Loom
         const double FirstRoam = 7;
         /// <summary>After each stay it roams for this long, which is enough to try one node.</summary>
         const double LaterRoam = 1.5;
-        /// <summary>A stay lasts for between half of this and all of it.</summary>
-        const double LongestStay = 12;
+        /// <summary>A stay lasts for between these. If the trouble ends as it begins, the client is at another node within 10 s.</summary>
+        const double ShortestStay = 6, LongestStay = 8;
         /// <summary>During a stay, the pause after a retryable error is up to this long.</summary>
         const double PauseDuringStay = 1;
         /// <summary>Whatever still waits has a setback sooner than this. Without one, nothing waits any more.</summary>
@@ -57,7 +57,7 @@ namespace Loom
             if (now < roamUntil) return Course.Leave;
             hasReturned = true;
             roamUntil = null;
-            stayUntil = now + Jittered(LongestStay);
+            stayUntil = now + ShortestStay + random.NextDouble() * (LongestStay - ShortestStay);
             return Course.Return;
         }
 
@@ -73,6 +73,6 @@ namespace Loom
         }
 
         /// <summary>So that clients that have failed together don't come back together.</summary>
-        double Jittered(double seconds) => seconds * (1 - random.NextDouble() / 2);
+        public double Jittered(double seconds) => seconds * (1 - random.NextDouble() / 2);
     }
 }

@@ -42,9 +42,9 @@ namespace Loom
         double attemptedAt = double.PositiveInfinity;
         volatile bool isWithinFrame;
 
-        public Wire(Dialler dialler, string address, string token)
+        public Wire(Dialler dialler, string address, Order order, string token)
         {
-            Task.Run(() => Run(dialler, address, token));
+            Task.Run(() => Run(dialler, address, order, token));
         }
 
         public int Unread => arrivals.Count;
@@ -73,13 +73,13 @@ namespace Loom
         /// <summary>Drops the connection. An orderly close would wait for a dead node's answer.</summary>
         public void Close() => Task.Run(() => closing.Cancel());
 
-        async Task Run(Dialler dialler, string address, string token)
+        async Task Run(Dialler dialler, string address, Order order, string token)
         {
             string why;
             var isRefusal = false;
             try
             {
-                var socket = await dialler.Open(address, token, () => Volatile.Write(ref attemptedAt, Clock.Now), closing.Token);
+                var socket = await dialler.Open(address, order, token, () => Volatile.Write(ref attemptedAt, Clock.Now), closing.Token);
                 why = await await Task.WhenAny(FaultOf(Read(socket)), FaultOf(Write(socket)));
             }
             catch (Exception fault)

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from time import monotonic
+from typing import Literal
 
 from websockets.asyncio.client import ClientConnection
 from websockets.exceptions import InvalidStatus
@@ -24,6 +25,9 @@ FIRST_HEAD_START = 0.25
 MAX_HEAD_START = 1.0
 
 Handshake = Callable[[socket.socket], Awaitable[ClientConnection]]
+# Which of a name's addresses comes first: the one that has worked last, or the one that was dialled longest ago. A
+# client that needs another node takes them in turn, since a node that is cut off says `hello` as quickly as any.
+Order = Literal["as before", "in turn"]
 
 
 class Dialler:
@@ -34,17 +38,20 @@ class Dialler:
         self._address = address
         self._found: list[str] = []
         self._worked: str | None = None
+        # The addresses that have been dialled, the latest last.
+        self._dialled: list[str] = []
         self._look_up: Future[list[str]] | None = None
         self._asked_at = 0.0
 
-    async def dial(self, shake_hands: Handshake, timeout: float) -> ClientConnection:
+    async def dial(self, order: Order, shake_hands: Handshake, timeout: float) -> ClientConnection:
         """Returns the first connection whose handshake succeeds. Each address has `timeout` seconds."""
 
         async def attempt(host: str) -> ClientConnection:
+            self._dialled = [*(it for it in self._dialled if it != host and it in self._found), host]
             async with asyncio.timeout(timeout):
                 return await shake_hands(await connect_to(host, self._address.port))
 
-        untried = await self._resolve(self._address.host)
+        untried = await self._resolve(self._address.host, order)
         attempts: dict[asyncio.Task[ClientConnection], str] = {}
         head_start = FIRST_HEAD_START
         try:
@@ -70,7 +77,7 @@ class Dialler:
                 task.add_done_callback(discard)
                 task.cancel()
 
-    async def _resolve(self, host: str) -> list[str]:
+    async def _resolve(self, host: str, order: Order) -> list[str]:
         with contextlib.suppress(ValueError):
             return [str(ipaddress.ip_address(host))]
         if self._look_up is None or self._look_up.done():
@@ -82,9 +89,11 @@ class Dialler:
             await asyncio.sleep(LOOK_UP_GRACE / 10)
         if not self._found:
             raise (look_up.done() and look_up.exception()) or TimeoutError("the name server has not answered")
-        # An address that has worked comes first. If the name has left it, it comes last: a name server can be wrong.
+        # If the name has left the address that has worked, that comes last: a name server can be wrong.
         worked = [self._worked] if self._worked else []
-        return list(dict.fromkeys([*(worked if self._worked in self._found else []), *self._found, *worked]))
+        found = self._found
+        first = [*(it for it in found if it not in self._dialled), *self._dialled] if order == "in turn" else worked
+        return list(dict.fromkeys([*(it for it in first if it in found), *found, *worked]))
 
     def _start_look_up(self, host: str) -> Future[list[str]]:
         look_up: Future[list[str]] = Future()

@@ -17,7 +17,7 @@ from websockets.exceptions import InvalidStatus
 from websockets.typing import Subprotocol
 
 from ._credentials import Clock, Tokens, caller_of, expiry_of
-from ._dialling import Dialler, is_refusal
+from ._dialling import Dialler, Order, is_refusal
 from ._silence import BEATS_PER_SILENCE, Vigil
 
 Message = dict[str, Any]
@@ -56,7 +56,7 @@ class Owner(Protocol):
 
 
 class Link:
-    def __init__(self, address: str, dialler: Dialler, owner: Owner) -> None:
+    def __init__(self, address: str, dialler: Dialler, order: Order, owner: Owner) -> None:
         self.address = address
         self.is_open = False
         self.is_closed = False
@@ -67,6 +67,10 @@ class Link:
         self.was_refused = False
         # Until then it is avoided, since its node may be cut off from the others.
         self.suspect_until = self.suspected_at = -math.inf
+        # The client has run out of patience with it since it last served.
+        self.has_failed = False
+        # As its `hello` has told.
+        self.node_name = ""
         # The subject and role of the token that was presented last.
         self.caller = ""
         self._dialler = dialler
@@ -92,7 +96,7 @@ class Link:
         self._has_feeds = False
         # When it last carried a subscription or a mirror.
         self.fed_at: float | None = None
-        self.task = asyncio.create_task(self._run())
+        self.task = asyncio.create_task(self._run(order))
 
     @property
     def silences(self) -> int:
@@ -138,7 +142,7 @@ class Link:
         log.debug("the connection to %s ended: %s", self.address, why)
         self._owner.handle_closed(self, why)
 
-    async def _run(self) -> None:
+    async def _run(self, order: Order) -> None:
         owner = self._owner
         socket = None
         try:
@@ -162,7 +166,7 @@ class Link:
                 self._vigil.note_round_trip(round_trip * BEATS_PER_SILENCE / owner.silence)
                 return connection
 
-            socket = await self._dialler.dial(shake_hands, OPENING_TIMEOUT)
+            socket = await self._dialler.dial(order, shake_hands, OPENING_TIMEOUT)
             async with asyncio.timeout(OPENING_TIMEOUT):
                 self._receive(await socket.recv())
             if not self.is_open:
@@ -208,7 +212,7 @@ class Link:
             if op == "window":
                 self._window = 0 if self._is_revoked else max(message["calls"], 1)
             elif op == "hello":
-                self._handle_hello(message["time"])
+                self._handle_hello(message["node"], message["time"])
             elif self.is_open:
                 self._owner.handle_message(self, message)
         self._has_caught_up |= not self._owed_replies and monotonic() - self.opened_at >= self._owner.silence
@@ -229,7 +233,7 @@ class Link:
             self.close(error["message"])
         return is_revocation
 
-    def _handle_hello(self, cluster_ms: int) -> None:
+    def _handle_hello(self, node_name: str, cluster_ms: int) -> None:
         # The `hello` may have waited through the sleep.
         self._owner.notice_waking()
         if self.is_closed:
@@ -237,6 +241,7 @@ class Link:
         self._owner.clock.correct(cluster_ms, self._pinged_at.popleft() if self._pinged_at else monotonic())
         if not self.is_open:
             self.is_open = True
+            self.node_name = node_name
             self.opened_at = monotonic()
             self._owner.handle_opened(self)
 

@@ -21,6 +21,8 @@ MAX_OPEN_CALLS = 4096
 WIDEST_WINDOW = 256
 # A correction of the clock by less than this may be the network's delay.
 CLOCK_SLACK = 1.0
+# A session that is stranded tells the pool so this often, since its node may hold a call for seconds.
+REMINDER = 0.5
 MISDATED = "the call was dated by a wrong clock, and an earlier copy of it may have taken effect"
 OTHER_CALLER = "the token is now another caller's, and an earlier copy of the call may have taken effect"
 
@@ -55,6 +57,8 @@ class Outbox:
         self._next_deadline = math.inf
         # Rounds of sending again since the last outcome.
         self._setbacks = 0
+        # When it last told the pool that its patience had run out, if it has found no sound link since.
+        self._stranded_at: float | None = None
         # Nothing is sent before this, since the node would refuse it.
         self._wait_until: float | None = None
         # The wait is the pause that came with a declined call, so nothing cuts it short.
@@ -101,7 +105,7 @@ class Outbox:
             if error and call.copies == 1:
                 error["taken"] = False
             self._remove(reply["seq"]).settle(reply)
-            self._setbacks = 0
+            self._setbacks, self._stranded_at = 0, None
             self._progress_at = monotonic()
         self._send()
 
@@ -112,7 +116,16 @@ class Outbox:
         if self._link and is_overdue and not self._link.silences:
             self._pool.suspect(self._link, "call")
             self._use(None)
+        elif self._link and self._link.is_open and self._stranded_at is not None:
+            if monotonic() - self._stranded_at > REMINDER:
+                self._strand(self._link)
+            if not self._pool.if_sound(self._link) and self._pool.if_sound(self._pool.primary):
+                self._use(None)
         self._send()
+
+    def _strand(self, link: Link) -> None:
+        self._stranded_at = monotonic()
+        self._pool.suspect(link, "call")
 
     def abandon(self, error: LoomError) -> None:
         for seq in list(self._numbered):
@@ -146,12 +159,14 @@ class Outbox:
         self._due = dict(self._numbered)
         # No other node would shorten the wait for an overloaded shard.
         if error["code"] == "overloaded":
-            self._progress_at = self._wait_until
+            self._progress_at, self._stranded_at = self._wait_until, None
         asyncio.get_running_loop().call_later(self._wait_until - now, self._send)
 
     def _use(self, link: Link | None) -> None:
         """Starts afresh on a connection: whatever is unanswered will be sent there, lowest first."""
         self._link = link
+        if self._pool.if_sound(link):
+            self._stranded_at = None
         self._due = dict(self._numbered)
         if not self._is_paused:
             self._wait_until = None
@@ -178,12 +193,13 @@ class Outbox:
         self._give_up_late(now)
         if len(self) == 0:
             self._busy.pop(self._name, None)
+            self._stranded_at = None
             return
         if self._wait_until is not None and now >= self._wait_until:
             self._wait_until = None
             self._is_paused = False
             if self._link and now - self._progress_at > PATIENCE:
-                self._pool.suspect(self._link, "call")
+                self._strand(self._link)
                 if self._pool.primary is not self._link:
                     self._use(None)
         if not self._link or self._link.is_closed:

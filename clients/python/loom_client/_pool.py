@@ -7,7 +7,8 @@ is the worst thing to do, and thousands of clients do it at once. So a silent co
 works, and a client that has seen its network *strained* is slower to look for one.
 
 A *given* address, one of the client's arguments, may be a load balancer, and the only one that can be reached. So it is
-dialled again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
+dialled again while its connections are in trouble, until it leads to a node that is not, and no dial of a *hint* from
+`via` delays it.
 """
 
 import asyncio
@@ -22,10 +23,10 @@ from typing import Literal
 
 from ._address import Address
 from ._credentials import Clock, Tokens, TokenSource
-from ._dialling import Dialler
+from ._dialling import Dialler, Order
 from ._errors import LoomError, Refused
 from ._link import Link, Message
-from ._roaming import Errand, Roaming
+from ._roaming import Errand, Roaming, jittered
 
 # Further addresses in `via` are ignored.
 MAX_KNOWN_NODES = 4096
@@ -47,8 +48,10 @@ FIRST_REDIAL = 0.1
 MAX_REDIAL = 1.5
 # After retryable errors and nothing else for this long, a node may be cut off from the others.
 PATIENCE = 2.0
-# Such a node is avoided for this long.
-SUSPICION = 5.0
+# Such a node is avoided for a whole roam.
+SUSPICION = 7.0
+# An address that has two links which answer is dialled again only for this long after one has failed the client.
+SEARCH_LASTS = 3.0
 # A node that has turned a feed away is avoided for this long, in which several more can be tried.
 SHUN = 30.0
 # A node answers within 5 s. After this long a request is taken as lost.
@@ -79,7 +82,8 @@ class _Node:
     links: list[Link] = field(default_factory=list)
     # Whether any link to it has opened.
     has_worked: bool = False
-    suspect_until: float = -math.inf
+    # Until when each node behind it is avoided, by the name in its `hello`.
+    suspects: dict[str, float] = field(default_factory=dict)
     suspected_at: float = -math.inf
     # At first a random time in the past, so that clients spread over the nodes.
     redial_at: float = field(default_factory=lambda: -random.random())
@@ -124,6 +128,8 @@ class Pool:
         self._candidates: set[Link] = set()
         # When the next given address may be dialled to be the primary, and when the next hint.
         self._next_hedge = self._next_hint_hedge = -math.inf
+        # When an address that has two links which answer may next be dialled.
+        self._next_search = -math.inf
         self._strained_until = -math.inf
         # When the latest spell of haste began. There is one in every `STRAIN_LASTS` at most, for the allowed silence.
         self._hasty_from = -math.inf
@@ -213,17 +219,20 @@ class Pool:
 
     def handle_service(self, link: Link, errand: Errand) -> None:
         self._base = link.address
+        link.has_failed = False
         self._roaming.handle_service(errand)
 
     def suspect(self, link: Link, errand: Errand, seconds: float = SUSPICION) -> None:
         course = self._roaming.handle_setback(errand)
+        link.has_failed = True
         if course == "leave":
-            node = self._nodes[link.address]
-            link.suspect_until = node.suspect_until = max(link.suspect_until, monotonic() + seconds)
-            link.suspected_at = node.suspected_at = monotonic()
+            node, now = self._nodes[link.address], monotonic()
+            node.suspects = {name: until for name, until in node.suspects.items() if until > now}
+            link.suspect_until = node.suspects[link.node_name] = max(link.suspect_until, now + seconds)
+            link.suspected_at = node.suspected_at = now
         elif course == "return":
             for node in self._nodes.values():
-                node.suspect_until = -math.inf
+                node.suspects.clear()
             for other in self._links():
                 other.suspect_until = -math.inf
         self._choose_primary()
@@ -267,12 +276,20 @@ class Pool:
     def handle_opened(self, link: Link) -> None:
         for node in self._nodes.values():
             node.last_dial = None
-        self._nodes[link.address].has_worked = True
+        node = self._nodes[link.address]
+        node.has_worked = True
+        link.suspect_until = node.suspects.get(link.node_name, -math.inf)
         if link in self._candidates:
             self._candidates.remove(link)
             if self.if_sound(self.primary):
                 link.close("another node answered first")
                 return
+            others = [other for other in node.links if other is not link and self.is_responsive(other)]
+            if len(others) > 1:
+                if any(other.node_name == link.node_name for other in others):
+                    link.close("it leads to the same node")
+                    return
+                min(others, key=lambda other: other.suspected_at).close("the node does not serve")
             # A slow handshake alone is no sign: a first connection often has one.
             follows_silence = link.opened_at - self._last_silence[1] < STRAIN_LASTS
             if follows_silence and link.opened_at - link.dialled_at > self.silence:
@@ -327,7 +344,7 @@ class Pool:
             node.failures = 0
         # The jitter keeps a dead node's clients from all coming back at once.
         wait = min(FIRST_REDIAL * 2 ** min(node.failures, 8), MAX_REDIAL)
-        node.redial_at = now + wait * random.uniform(0.5, 1)
+        node.redial_at = now + jittered(wait)
         node.failures += 1
         node.links.remove(link)
         node.last_fault = why
@@ -365,10 +382,12 @@ class Pool:
             self._reach(self._base)
         for link in links:
             lifetime = UNUSED_LIFETIME if link.fed_at is None else LEFT_LIFETIME
+            # A link that is kept through a stay would be tried after it, in place of a node that has not failed yet.
+            is_spent = (link.has_failed and self._roaming.is_staying()) or monotonic() - link.used_at > lifetime
             if link.silences >= allowed and monotonic() >= self._grace_until(link):
                 self._count_stall(link)
                 link.close("the node is silent")
-            elif link is not self.primary and monotonic() - link.used_at > lifetime:
+            elif link is not self.primary and is_spent:
                 link.close("no longer needed")
         self._choose_primary()
         if not self.if_sound(self.primary):
@@ -423,7 +442,9 @@ class Pool:
         # After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
         if self._stalls >= STALLS_BEFORE_GRACE and not under_way:
             node = next((due[it] for it in reversed(self._stalled) if it in due and not due[it].links), node)
-        self._candidates.add(self._dial(node))
+        if node.links:
+            self._next_search = now + jittered(MAX_REDIAL)
+        self._candidates.add(self._dial(node, "in turn"))
         first_wait = FIRST_HEDGE * self.patience()
         wait = min(first_wait * (1 << min(under_way, 8)), MAX_HEDGE)
         if not is_given:
@@ -435,19 +456,20 @@ class Pool:
             self._next_hint_hedge = max(self._next_hint_hedge, now + first_wait)
 
     def _is_due(self, node: _Node) -> bool:
-        """Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster."""
+        """Whether it may be dialled as the primary. Two links that answer but can't serve may point to the cluster."""
         now = monotonic()
         if now < node.redial_at or (node.links and not node.is_given):
             return False
         if any(link in self._candidates and now - link.dialled_at < DIAL_AGAIN_AFTER for link in node.links):
             return False
-        return sum(map(self.is_responsive, node.links)) <= 1
+        is_search_due = now >= self._next_search and now - node.suspected_at < SEARCH_LASTS
+        return is_search_due or sum(map(self.is_responsive, node.links)) <= 1
 
-    def _dial(self, node: _Node) -> Link:
-        link = Link(node.address, node.dialler, self)
+    def _dial(self, node: _Node, order: Order) -> Link:
+        link = Link(node.address, node.dialler, order, self)
         # A further link may lead to another node.
         if not node.links:
-            link.suspect_until, link.suspected_at = node.suspect_until, node.suspected_at
+            link.suspected_at = node.suspected_at
         node.links.append(link)
         return link
 
@@ -464,7 +486,7 @@ class Pool:
                 self._learn(Address.parse(address), is_given=False)
         node = self._nodes.get(address)
         if node and not node.links and monotonic() >= node.redial_at and len(self._links()) < self._max_connections:
-            self._dial(node)
+            self._dial(node, "as before")
 
     def _choose_primary(self) -> None:
         """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago.

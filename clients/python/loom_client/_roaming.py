@@ -16,8 +16,9 @@ from typing import Literal
 FIRST_ROAM = 7.0
 # After each stay it roams for this long, which is enough to try one node.
 LATER_ROAM = 1.5
-# A stay lasts for between half of this and all of it.
-MAX_STAY = 12.0
+# A stay lasts for between these. If the trouble ends as it begins, the client is at another node within 10 s.
+MIN_STAY = 6.0
+MAX_STAY = 8.0
 # During a stay, the pause after a retryable error is up to this long.
 PAUSE_DURING_STAY = 1.0
 # Whatever still waits has a setback sooner than this. Without one, nothing waits any more.
@@ -59,7 +60,7 @@ class Roaming:
             return "leave"
         self._has_returned = True
         self._roam_until = math.inf
-        self._stay_until = now + _jittered(MAX_STAY)
+        self._stay_until = now + random.uniform(MIN_STAY, MAX_STAY)
         return "return"
 
     def is_staying(self) -> bool:
@@ -68,9 +69,9 @@ class Roaming:
 
     def pause(self, longest: float) -> float:
         """The pause after a retryable error, for a client that has backed off to `longest`."""
-        return _jittered(PAUSE_DURING_STAY if self.is_staying() else longest)
+        return jittered(PAUSE_DURING_STAY if self.is_staying() else longest)
 
 
-def _jittered(seconds: float) -> float:
+def jittered(seconds: float) -> float:
     """So that clients that have failed together don't come back together."""
     return seconds * random.uniform(0.5, 1)

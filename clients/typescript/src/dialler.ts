@@ -24,6 +24,12 @@ const LOOK_UP_GRACE_MS = 50;
 const FIRST_HEAD_START_MS = 250;
 const MAX_HEAD_START_MS = 1000;
 
+/**
+ * Which of a name's addresses comes first: the one that has worked last, or the one that was dialled longest ago. A
+ * client that needs another node takes them in turn, since a node that is cut off says `hello` as quickly as any.
+ */
+export type Order = "as before" | "in turn";
+
 export interface DialListener {
   /** This socket is the first to have brought a frame. Its handlers are now the listener's to set. */
   handleWinner(socket: Socket, frame: string): void;
@@ -34,6 +40,8 @@ export interface DialListener {
 export class Dialler {
   private found: string[] = [];
   private worked?: string;
+  /** The addresses that have been dialled, the latest last. */
+  private dialled: string[] = [];
   private lookUp?: { answer: Promise<unknown>; askedAt: number };
   private lookUpFault?: string;
   private hasDialled = false;
@@ -41,7 +49,7 @@ export class Dialler {
   constructor(private readonly url: string) {}
 
   /** Tells the listener of one outcome, unless the function that it returns is called first. */
-  dial(options: Options, listener: DialListener): () => void {
+  dial(options: Options, order: Order, listener: DialListener): () => void {
     const host = new URL(this.url).hostname;
     const isName = !/^(\[.*|[\d.]+)$/.test(host);
     const extraMs = isName && !platform.lookUp && !this.hasDialled ? BROWSER_LOOK_UP_MS : 0;
@@ -69,6 +77,7 @@ export class Dialler {
     const tryNext = () => {
       if (isOver) return;
       const ip = untried.shift();
+      if (ip) this.dialled = [...this.dialled.filter((it) => it !== ip && this.found.includes(it)), ip];
       const socket = platform.openSocket(this.url, "loom.json", options, ip);
       attempts.add(socket);
       const lose = (why: string) => {
@@ -103,7 +112,7 @@ export class Dialler {
       wait(Math.max(ms, 0), () => goOn(undefined));
     })
       .then(() => {
-        untried = this.candidates();
+        untried = this.candidates(order);
         if (untried.length > 0) tryNext();
         else fail(this.lookUpFault ?? "the name server has not answered");
       })
@@ -123,10 +132,14 @@ export class Dialler {
     });
   }
 
-  /** An address that has worked comes first. If the name has left it, it comes last, since a name server can be wrong. */
-  private candidates(): string[] {
+  /** If the name has left the address that has worked, that comes last, since a name server can be wrong. */
+  private candidates(order: Order): string[] {
     const worked = this.worked === undefined ? [] : [this.worked];
-    return [...new Set([...worked.filter((ip) => this.found.includes(ip)), ...this.found, ...worked])];
+    const first =
+      order === "in turn"
+        ? [...this.found].sort((a, b) => this.dialled.indexOf(a) - this.dialled.indexOf(b))
+        : worked.filter((ip) => this.found.includes(ip));
+    return [...new Set([...first, ...this.found, ...worked])];
   }
 }
 

@@ -1,7 +1,7 @@
 // One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else.
 
 import { type Clock, type Tokens, callerOf, expiryOf } from "./credentials.js";
-import { type Dialler, OPENING_TIMEOUT_MS, type Socket, drop } from "./dialler.js";
+import { type Dialler, OPENING_TIMEOUT_MS, type Order, type Socket, drop } from "./dialler.js";
 import { parse } from "./json.js";
 import type { Options } from "./options.js";
 import type { CallError, NodeMessage } from "./protocol.js";
@@ -47,6 +47,10 @@ export class Link {
   /** Until then it is avoided, since its node may be cut off from the others. */
   suspectUntil = 0;
   suspectedAt = 0;
+  /** The client has run out of patience with it since it last served. */
+  hasFailed = false;
+  /** As its `hello` has told. */
+  nodeName = "";
   /** The subject and role of the token that was presented last. */
   caller = "";
   private socket?: Socket;
@@ -77,6 +81,7 @@ export class Link {
   constructor(
     readonly address: string,
     private readonly dialler: Dialler,
+    private readonly order: Order,
     private readonly owner: LinkOwner,
   ) {
     this.open().catch((fault) => this.close(String(fault)));
@@ -152,7 +157,7 @@ export class Link {
     if (this.state === "closed") return;
     // The dialler has limits of its own.
     clearInterval(this.timer);
-    this.stopDialling = this.dialler.dial(options, {
+    this.stopDialling = this.dialler.dial(options, this.order, {
       handleWinner: (socket, frame) => this.adopt(socket, frame),
       handleFailure: (why) => this.close(why),
     });
@@ -187,7 +192,7 @@ export class Link {
       }
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "window" && this.revokedAt === undefined) this.window = Math.max(message.calls, 1);
-      if (message.op === "hello") this.handleHello(message.time);
+      if (message.op === "hello") this.handleHello(message.node, message.time);
       else if (this.state === "open") this.owner.handleMessage(this, message);
     }
     this.hasCaughtUp ||= this.owedReplies === 0 && performance.now() - this.openedAt >= this.silenceMs;
@@ -231,7 +236,7 @@ export class Link {
     if (isOver) this.close("the node has refused the token");
   }
 
-  private handleHello(time: number): void {
+  private handleHello(nodeName: string, time: number): void {
     // The `hello` may have waited through the sleep.
     this.owner.noticeWaking();
     if (this.state === "closed") return;
@@ -244,6 +249,7 @@ export class Link {
       return this.ping();
     }
     this.state = "open";
+    this.nodeName = nodeName;
     this.openedAt = performance.now();
     const beatMs = this.silenceMs / BEATS_PER_SILENCE;
     // A handshake takes two round trips at least.

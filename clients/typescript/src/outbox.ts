@@ -19,6 +19,8 @@ const MAX_WAIT_MS = 200;
 const PATIENCE_MS = 2000;
 /** A node answers every call within 5 s. After this long the call is taken as lost. */
 const OVERDUE_MS = 6000;
+/** A session that is stranded tells the pool so this often, since its node may hold a call for seconds. */
+const REMINDER_MS = 500;
 /** A correction of the clock by less than this may be the network's delay. */
 const CLOCK_SLACK_MS = 1000;
 
@@ -47,6 +49,8 @@ export class Outbox {
   private sent = 0;
   /** Rounds of sending again since the last outcome. */
   private setbacks = 0;
+  /** When it last told the pool that its patience had run out, if it has found no sound link since. */
+  private strandedAt?: number;
   /** While this runs nothing is sent, since the node would refuse it. */
   private wait?: ReturnType<typeof setTimeout>;
   /** Nothing is sent before this, on any connection, since a call was declined. */
@@ -99,6 +103,7 @@ export class Outbox {
     if (reply.error && call.copies === 1) reply.error.taken = false;
     this.remove(call);
     this.setbacks = 0;
+    this.strandedAt = undefined;
     this.progressAt = performance.now();
     this.send();
     call.resolve(reply);
@@ -115,8 +120,16 @@ export class Outbox {
     ) {
       this.pool.suspect(this.link, "call");
       this.use(undefined);
+    } else if (this.link && this.strandedAt !== undefined) {
+      if (performance.now() - this.strandedAt > REMINDER_MS) this.strand(this.link);
+      if (!this.pool.ifSound(this.link) && this.pool.ifSound(this.pool.home)) this.use(undefined);
     }
     this.send();
+  }
+
+  private strand(link: Link): void {
+    this.strandedAt = performance.now();
+    this.pool.suspect(link, "call");
   }
 
   abandon(error: Error): void {
@@ -164,12 +177,12 @@ export class Outbox {
   private resendLater(link: Link, afterMs: number, code: string): void {
     if (this.wait) return;
     // No other node would shorten the wait for an overloaded shard.
-    if (code === "overloaded") this.progressAt = performance.now() + afterMs;
+    if (code === "overloaded") [this.progressAt, this.strandedAt] = [performance.now() + afterMs, undefined];
     this.sent = 0;
     const resend = () => {
       this.wait = undefined;
       if (performance.now() - this.progressAt > PATIENCE_MS) {
-        this.pool.suspect(link, "call");
+        this.strand(link);
         if (this.pool.home !== link) this.use(undefined);
       }
       this.send();
@@ -183,6 +196,7 @@ export class Outbox {
     clearTimeout(this.wait);
     this.wait = undefined;
     this.link = link;
+    if (this.open.length === 0 || this.pool.ifSound(link)) this.strandedAt = undefined;
     this.sent = 0;
     this.progressAt = performance.now();
   }

@@ -6,16 +6,17 @@
 // one that works, and a client that has seen its network *strained* is slower to look for one.
 //
 // A *given* address, one of the options, may be a load balancer, and the only one that can be reached. So it is dialled
-// again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
+// again while its connections are in trouble, until it leads to a node that is not, and no dial of a *hint* from `via`
+// delays it.
 
 import { urlOf, usesTls } from "./address.js";
 import { Clock, Tokens } from "./credentials.js";
-import { Dialler } from "./dialler.js";
+import { Dialler, type Order } from "./dialler.js";
 import { LoomError, Refused } from "./errors.js";
 import { Link, type LinkOwner } from "./link.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
-import { type Errand, Roaming } from "./roaming.js";
+import { type Errand, Roaming, jittered } from "./roaming.js";
 
 /** Further addresses in `via` are ignored. */
 const MAX_KNOWN_NODES = 4096;
@@ -39,8 +40,10 @@ const FIRST_REDIAL_MS = 100;
 const MAX_REDIAL_MS = 1500;
 /** So many dials take some three seconds, in which a node can fetch an issuer's keys. */
 const DIALS_WHILE_PUT_OFF = 5;
-/** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
-const SUSPICION_MS = 5000;
+/** A node that only gives retryable errors may be cut off from the others. It is avoided for a whole roam. */
+const SUSPICION_MS = 7000;
+/** An address that has two links which answer is dialled again only for this long after one has failed the client. */
+const SEARCH_LASTS_MS = 3000;
 /** A node that has turned a feed away is avoided for this long, in which several more can be tried. */
 const SHUN_MS = 30_000;
 const UNUSED_LIFETIME_MS = 60_000;
@@ -69,7 +72,8 @@ class KnownNode {
   links: Link[] = [];
   /** Whether any link to it has opened. */
   hasWorked = false;
-  suspectUntil = 0;
+  /** Until when each node behind it is avoided, by the name in its `hello`. */
+  readonly suspects = new Map<string, number>();
   suspectedAt = 0;
   /** At first a random time in the past, so that clients spread over the nodes. */
   redialAt = -Math.random();
@@ -115,6 +119,8 @@ export class Pool implements LinkOwner {
   private readonly candidates = new Set<Link>();
   /** When the next given address may be dialled to be the home, and when the next hint. */
   private nextHedge = { given: 0, hint: 0 };
+  /** When an address that has two links which answer may next be dialled. */
+  private nextSearch = 0;
   /** When the latest spell of haste began. There is one in every `STRAIN_LASTS_MS` at most, for the allowed silence. */
   private hastyFrom = -Infinity;
   private strainedUntil = 0;
@@ -230,16 +236,22 @@ export class Pool implements LinkOwner {
 
   handleService(link: Link, errand: Errand): void {
     this.base = this.nodeOf(link);
+    link.hasFailed = false;
     this.roaming.handleService(errand);
   }
 
   suspect(link: Link, errand: Errand, ms: number = SUSPICION_MS): void {
     const course = this.roaming.handleSetback(errand);
+    link.hasFailed = true;
     if (course === "leave") {
-      link.suspectUntil = this.nodeOf(link).suspectUntil = Math.max(link.suspectUntil, performance.now() + ms);
-      link.suspectedAt = this.nodeOf(link).suspectedAt = performance.now();
+      const [node, now] = [this.nodeOf(link), performance.now()];
+      link.suspectUntil = Math.max(link.suspectUntil, now + ms);
+      link.suspectedAt = node.suspectedAt = now;
+      for (const [name, until] of node.suspects) if (until <= now) node.suspects.delete(name);
+      node.suspects.set(link.nodeName, link.suspectUntil);
     } else if (course === "return") {
-      for (const suspect of [...this.nodes.values(), ...this.links()]) suspect.suspectUntil = 0;
+      for (const node of this.nodes.values()) node.suspects.clear();
+      for (const other of this.links()) other.suspectUntil = 0;
     }
     this.chooseHome();
   }
@@ -270,9 +282,16 @@ export class Pool implements LinkOwner {
 
   handleOpened(link: Link): void {
     for (const node of this.nodes.values()) node.lastDial = undefined;
-    this.nodeOf(link).hasWorked = true;
+    const node = this.nodeOf(link);
+    node.hasWorked = true;
+    link.suspectUntil = node.suspects.get(link.nodeName) ?? 0;
     if (this.candidates.delete(link)) {
       if (this.ifSound(this.home)) return link.close("another node answered first");
+      const others = node.links.filter((other) => other !== link && this.isResponsive(other));
+      if (others.length >= 2) {
+        if (others.some((other) => other.nodeName === link.nodeName)) return link.close("it leads to the same node");
+        others.sort((a, b) => a.suspectedAt - b.suspectedAt)[0]!.close("the node does not serve");
+      }
       // A slow handshake alone is no sign: a first connection often has one.
       const followsSilence = this.lastSilence && link.openedAt - this.lastSilence.at < STRAIN_LASTS_MS;
       if (followsSilence && link.openedAt - link.dialledAt > (this.options.silenceMs ?? 1000)) this.noteStrain();
@@ -311,8 +330,7 @@ export class Pool implements LinkOwner {
     const node = this.nodeOf(link);
     if (performance.now() - link.openedAt > MAX_REDIAL_MS) node.failures = 0;
     // The jitter keeps a dead node's clients from all coming back at once.
-    const wait = Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, MAX_REDIAL_MS) * (1 - Math.random() / 2);
-    node.redialAt = performance.now() + wait;
+    node.redialAt = performance.now() + jittered(Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, MAX_REDIAL_MS));
     node.links = node.links.filter((other) => other !== link);
     if (!link.wasPutOff || node.failures > DIALS_WHILE_PUT_OFF) node.lastFault = why;
     if (link.openedAt === Infinity) this.noteFailedDial(node, link);
@@ -336,7 +354,7 @@ export class Pool implements LinkOwner {
 
   private reach(node: KnownNode): void {
     const isDue = node.links.length === 0 && performance.now() >= node.redialAt;
-    if (isDue && this.links().length < this.maxConnections()) this.dial(node);
+    if (isDue && this.links().length < this.maxConnections()) this.dial(node, "as before");
   }
 
   private tick(): void {
@@ -348,7 +366,9 @@ export class Pool implements LinkOwner {
     for (const link of this.links()) {
       link.reviewToken();
       const lifetime = this.fedAt.has(link) ? LEFT_LIFETIME_MS : UNUSED_LIFETIME_MS;
-      if (link !== this.home && performance.now() - link.usedAt > lifetime) link.close("no longer needed");
+      // A link that is kept through a stay would be tried after it, in place of a node that has not failed yet.
+      const isSpent = (link.hasFailed && this.roaming.isStaying()) || performance.now() - link.usedAt > lifetime;
+      if (link !== this.home && isSpent) link.close("no longer needed");
     }
     this.user.review();
   }
@@ -379,25 +399,27 @@ export class Pool implements LinkOwner {
     const free = stalled.flatMap((address) => due.filter((it) => it.address === address && it.links.length === 0));
     const node = free.pop() ?? due[0];
     if (!node) return;
-    this.candidates.add(this.dial(node));
+    if (node.links.length > 0) this.nextSearch = now + jittered(MAX_REDIAL_MS);
+    this.candidates.add(this.dial(node, "in turn"));
     const firstWait = FIRST_HEDGE_MS * this.patience();
     this.nextHedge[next] = now + Math.min(firstWait * 2 ** underWay, MAX_HEDGE_MS);
     // A given address has a head start, unless it has just failed.
     if (isGiven && !node.lastDial) this.nextHedge.hint = Math.max(this.nextHedge.hint, now + firstWait);
   }
 
-  /** Whether it may be dialled to be the home. Two links that answer but can't serve point to the cluster. */
-  private isDue({ links, isGiven, redialAt }: KnownNode): boolean {
+  /** Whether it may be dialled to be the home. Two links that answer but can't serve may point to the cluster. */
+  private isDue({ links, isGiven, redialAt, suspectedAt }: KnownNode): boolean {
     const now = performance.now();
     if (now < redialAt || (links.length > 0 && !isGiven)) return false;
     if (links.some((link) => this.candidates.has(link) && now - link.dialledAt < DIAL_AGAIN_AFTER_MS)) return false;
-    return links.filter((link) => this.isResponsive(link)).length < 2;
+    const isSearchDue = now >= this.nextSearch && now - suspectedAt < SEARCH_LASTS_MS;
+    return isSearchDue || links.filter((link) => this.isResponsive(link)).length < 2;
   }
 
-  private dial(node: KnownNode): Link {
-    const link = new Link(node.address, node.dialler, this);
+  private dial(node: KnownNode, order: Order): Link {
+    const link = new Link(node.address, node.dialler, order, this);
     // A further link may lead to another node.
-    if (node.links.length === 0) [link.suspectUntil, link.suspectedAt] = [node.suspectUntil, node.suspectedAt];
+    if (node.links.length === 0) link.suspectedAt = node.suspectedAt;
     node.links.push(link);
     return link;
   }

@@ -12,8 +12,9 @@
 const FIRST_ROAM_MS = 7000;
 /** After each stay it roams for this long, which is enough to try one node. */
 const LATER_ROAM_MS = 1500;
-/** A stay lasts for between half of this and all of it. */
-const MAX_STAY_MS = 12_000;
+/** A stay lasts for between these. If the trouble ends as it begins, the client is at another node within 10 s. */
+const MIN_STAY_MS = 6000;
+const MAX_STAY_MS = 8000;
 /** During a stay, the pause after a retryable error is up to this long. */
 const PAUSE_DURING_STAY_MS = 1000;
 /** Whatever still waits has a setback sooner than this. Without one, nothing waits any more. */
@@ -45,7 +46,7 @@ export class Roaming {
     if (now < this.roamUntil) return "leave";
     this.hasReturned = true;
     this.roamUntil = undefined;
-    this.stayUntil = now + jittered(MAX_STAY_MS);
+    this.stayUntil = now + MIN_STAY_MS + Math.random() * (MAX_STAY_MS - MIN_STAY_MS);
     return "return";
   }
 
@@ -68,6 +69,6 @@ export class Roaming {
 }
 
 /** So that clients that have failed together don't come back together. */
-function jittered(ms: number): number {
+export function jittered(ms: number): number {
   return ms * (1 - Math.random() / 2);
 }

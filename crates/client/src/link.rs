@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
-use loom_net::Address;
+use loom_net::{Address, Order};
 use loom_protocol::{ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Reply};
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
@@ -61,6 +61,8 @@ impl Handle {
 pub(crate) enum News {
     /// The subject and role of a token that has been presented. The first comes before `Opened`.
     Caller(Arc<str>),
+    /// The name in its `hello`. It comes just before `Opened`.
+    Greeted(String),
     Opened(Handle),
     Messages(Vec<NodeMessage>),
     /// Nothing has come for so many times the allowed silence.
@@ -123,23 +125,23 @@ impl Link {
     }
 
     /// Until it has opened, it ends when the sender of `given_up` is dropped.
-    pub(crate) async fn run(self, given_up: oneshot::Receiver<Infallible>) {
+    pub(crate) async fn run(self, order: Order, given_up: oneshot::Receiver<Infallible>) {
         let Err(fault) = tokio::select! {
-            ended = self.serve(given_up) => ended,
+            ended = self.serve(order, given_up) => ended,
             () = self.hub.closed() => return,
         };
         tracing::debug!(address = %self.address, %fault, "a connection ended");
         let _ = self.tell(News::Closed(fault.to_string())).await;
     }
 
-    async fn serve(&self, given_up: oneshot::Receiver<Infallible>) -> Result<Infallible, Fault> {
+    async fn serve(&self, order: Order, given_up: oneshot::Receiver<Infallible>) -> Result<Infallible, Fault> {
         let token = self.transport.token().await?;
         *self.presented() = token.clone().unwrap_or_default();
         let open = |stream, _| self.open(stream, token.as_deref());
-        let socket = tokio::select! {
+        let (socket, node_name) = tokio::select! {
             biased;
             _ = given_up => return Err("another node answered first".into()),
-            socket = self.transport.dial(&self.address, OPENING_TIMEOUT, open) => socket?,
+            socket = self.transport.dial(&self.address, order, OPENING_TIMEOUT, open) => socket?,
         };
         let (sink, stream) = socket.split();
         let (handle, queued_frames, left) = Handle::new();
@@ -147,6 +149,7 @@ impl Link {
         if let Some(token) = &token {
             self.tell(News::Caller(caller_of(token))).await?;
         }
+        self.tell(News::Greeted(node_name)).await?;
         self.tell(News::Opened(handle)).await?;
         tokio::select! {
             _ = left => Err(LEFT.into()),
@@ -158,7 +161,8 @@ impl Link {
         }
     }
 
-    async fn open(&self, stream: Box<dyn ByteStream>, token: Option<&str>) -> Result<Socket, Fault> {
+    /// Also returns the name of the node that has answered.
+    async fn open(&self, stream: Box<dyn ByteStream>, token: Option<&str>) -> Result<(Socket, String), Fault> {
         let query = self.lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
         let Address { authority, prefix, .. } = &self.address;
         let mut request = ClientRequestBuilder::new(format!("ws://{authority}{prefix}/v1/ws{query}").parse()?)
@@ -183,13 +187,14 @@ impl Link {
         }
         let (mut socket, _) = handshake?;
         let first = socket.next().await.ok_or("closed before `hello`")??;
-        match self.decode(&first)?.first() {
-            Some(NodeMessage::Hello { time, .. }) => self.correct_clock(*time, asked_at.elapsed())?,
-            Some(NodeMessage::Error { error, .. }) => return Err(error.clone().into()),
+        let (node_name, time) = match self.decode(&first)?.into_iter().next() {
+            Some(NodeMessage::Hello { node, time }) => (node, time),
+            Some(NodeMessage::Error { error, .. }) => return Err(error.into()),
             _ => return Err("the first message is not `hello`".into()),
-        }
+        };
+        self.correct_clock(time, asked_at.elapsed())?;
         self.vigil().note_round_trip(asked_at.elapsed().div_duration_f32(self.beat()) as u32);
-        Ok(socket)
+        Ok((socket, node_name))
     }
 
     fn beat(&self) -> Duration {

@@ -1,6 +1,7 @@
 //! The operator's calls, over HTTP. [`Operator::get`] and [`Operator::post`] reach those of `docs/operator-api.md`
 //! that have no method here.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
-use loom_net::Address;
+use loom_net::{Address, Order};
 use loom_protocol::Path;
 use loom_protocol::operator::{Placement, Status};
 use loom_protocol::values::{Sender, read_json};
@@ -135,12 +136,26 @@ impl Operator {
         let addresses = &self.transport.addresses;
         let first = self.preferred.load(Ordering::Relaxed);
         let (mut faults, mut doubtful) = (Vec::new(), Vec::<(StatusCode, Bytes)>::new());
-        for index in (first..addresses.len()).chain(0..first) {
+        let mut untried =
+            VecDeque::from_iter((first..addresses.len()).chain(0..first).map(|index| (index, Order::AsBefore)));
+        let mut asked = Vec::new();
+        while let Some((index, order)) = untried.pop_front() {
             let address = &addresses[index];
             let has_answer = doubtful.iter().any(|(status, _)| status.is_success());
             let limit = if has_answer { SECOND_OPINION_TIMEOUT } else { READ_TIMEOUT };
-            let dialled = self.transport.dial(address, DIAL_TIMEOUT, |stream, at| async move { Ok((stream, at)) });
-            let answer = match dialled.await {
+            let dialled =
+                self.transport.dial(address, order, DIAL_TIMEOUT, |stream, at| async move { Ok((stream, at)) }).await;
+            if let Ok((_, at)) = &dialled {
+                if asked.contains(&(index, *at)) {
+                    continue;
+                }
+                asked.push((index, *at));
+                // One name may stand for all nodes.
+                if asked.iter().filter(|(other, _)| *other == index).count() < self.transport.breadth(address) {
+                    untried.push_back((index, Order::InTurn));
+                }
+            }
+            let answer = match dialled {
                 Ok((stream, at)) if body.is_some() => {
                     let answer = tokio::select! {
                         answer = self.exchange(stream, address, target, body) => answer,

@@ -4,6 +4,7 @@
 //! so at once. Every node then has to reach every shard, which can keep the cluster down. So a client that has found no better node
 //! in the time that any failover takes goes back to its *base*, the node that served it last, and stays there for a while.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use loom_units::Moment;
@@ -12,8 +13,8 @@ use loom_units::Moment;
 const FIRST_ROAM: Duration = Duration::from_secs(7);
 /// After each stay it roams for this long, which is enough to try one node.
 const LATER_ROAM: Duration = Duration::from_millis(1500);
-/// A stay lasts for between half of this and all of it.
-const MAX_STAY: Duration = Duration::from_secs(12);
+/// How long a stay lasts. If the trouble ends as it begins, the client is at another node within 10 s.
+const STAY: Range<Duration> = Duration::from_secs(6)..Duration::from_secs(8);
 /// During a stay, the pause after a retryable error is up to this long.
 const PAUSE_DURING_STAY: Duration = Duration::from_secs(1);
 /// Whatever still waits has a setback sooner than this. Without one, nothing waits any more.
@@ -81,7 +82,7 @@ impl Roaming {
             return Course::Leave;
         }
         (self.has_returned, self.roam_until) = (true, None);
-        self.stay_until = now + jittered(MAX_STAY);
+        self.stay_until = now + rand::random_range(STAY);
         Course::Return
     }
 
@@ -97,7 +98,7 @@ impl Roaming {
 }
 
 /// Between half of `time` and all of it, so that clients that have failed together don't come back together.
-fn jittered(time: Duration) -> Duration {
+pub(crate) fn jittered(time: Duration) -> Duration {
     time.mul_f64(rand::random_range(0.5..1.0))
 }
 
@@ -122,6 +123,13 @@ mod tests {
         let trips = courses.iter().filter(|&&course| course == Course::Leave).count();
         assert!((600 / 14..=600 / 10).contains(&trips), "{trips} trips in ten minutes");
         assert!(!courses.windows(2).any(|pair| pair == [Course::Leave; 2]));
+    }
+
+    #[test]
+    fn a_stay_leaves_time_to_reach_another_node_within_ten_seconds() {
+        for _ in 0..100 {
+            assert_eq!(staying(Errand::Call).handle_setback(second(16), Errand::Call), Course::Leave);
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use loom_net::{Address, Resolver};
+use loom_net::{Address, Order, Resolver};
 use loom_protocol::NODE_NAME;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -94,6 +94,7 @@ impl Transport {
     pub(crate) async fn dial<T, Opening: Future<Output = Result<T, Fault>>>(
         &self,
         address: &Address,
+        order: Order,
         limit: Duration,
         open: impl Fn(Box<dyn ByteStream>, SocketAddr) -> Opening,
     ) -> Result<T, Fault> {
@@ -104,14 +105,19 @@ impl Transport {
             timeout(limit, opening).await.map_err(|_| "it takes connections, but does not answer")?
         };
         let had_asked = self.asks_for_node_name.load(Relaxed);
-        match self.resolver.dial(&address.host_and_port, limit, &shake_hands).await {
+        match self.resolver.dial_in(order, &address.host_and_port, limit, &shake_hands).await {
             Err(first) if !had_asked && self.asks_for_node_name.load(Relaxed) => {
-                let second = self.resolver.dial(&address.host_and_port, limit, &shake_hands).await;
+                let second = self.resolver.dial_in(order, &address.host_and_port, limit, &shake_hands).await;
                 self.asks_for_node_name.store(second.is_ok(), Relaxed);
                 Ok(second.map_err(|_| first)?)
             }
             outcome => Ok(outcome?),
         }
+    }
+
+    /// To how many nodes the address may lead directly, as far as its name has been looked up.
+    pub(crate) fn breadth(&self, address: &Address) -> usize {
+        self.resolver.last_good(&address.host_and_port).len().max(1)
     }
 
     pub(crate) async fn secure(&self, stream: TcpStream, address: &Address) -> Result<Box<dyn ByteStream>, Fault> {

@@ -10,4 +10,4 @@ mod resolver;
 
 pub use address::Address;
 pub use race::{Fault, Unreachable, connect};
-pub use resolver::{Resolver, Unresolved};
+pub use resolver::{Order, Resolver, Unresolved};

@@ -11,7 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{Resolver, Unresolved};
+use crate::{Order, Resolver, Unresolved};
 
 /// How long an address has to take a connection, before the next is dialled beside it.
 const HEAD_START: Duration = Duration::from_millis(250);
@@ -76,9 +76,20 @@ impl Resolver {
         connect_limit: Duration,
         shake_hands: impl Fn(TcpStream) -> Handshake,
     ) -> Result<T, Unreachable<E>> {
+        self.dial_in(Order::AsBefore, address, connect_limit, shake_hands).await
+    }
+
+    /// The same, with a choice of the address that gets the head start.
+    pub async fn dial_in<T, E, Handshake: Future<Output = Result<T, E>>>(
+        &self,
+        order: Order,
+        address: &str,
+        connect_limit: Duration,
+        shake_hands: impl Fn(TcpStream) -> Handshake,
+    ) -> Result<T, Unreachable<E>> {
         let is_literal = address.parse::<SocketAddr>().is_ok();
         let mut failure = Unreachable { name: None, faults: Vec::new(), is_literal, worked: None };
-        let candidates = match self.candidates(address).await {
+        let candidates = match self.candidates(address, order).await {
             Ok(candidates) => candidates,
             Err(unresolved) => return Err(Unreachable { name: Some(unresolved), ..failure }),
         };
@@ -86,6 +97,7 @@ impl Resolver {
 
         let (handshakes, shake_hands) = (&AtomicUsize::new(0), &shake_hands);
         let attempt = |at: SocketAddr| async move {
+            self.note_dial(address, at);
             let socket = match connect(at, connect_limit).await {
                 Ok(socket) => socket,
                 Err(error) => return (at, Err(Fault::Connect(error))),

@@ -35,12 +35,23 @@ pub enum Unresolved {
     Slow,
 }
 
+/// Which of a name's addresses comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// The one that has worked last.
+    AsBefore,
+    /// The one that was dialled longest ago. That finds another node, where one that is cut off would answer as quickly as any.
+    InTurn,
+}
+
 #[derive(Default)]
 struct Name {
     /// What the latest look-up that succeeded has found.
     found: Vec<SocketAddr>,
     /// Where the latest dial that succeeded has led.
     worked: Option<SocketAddr>,
+    /// The addresses that have been dialled, the latest last.
+    dialled: Vec<SocketAddr>,
     /// Where the name's owner was seen to call from.
     seen: Option<SocketAddr>,
     /// When the look-up began that is under way.
@@ -79,7 +90,7 @@ impl Resolver {
 
     /// All that is worth dialling for a `host:port`, the best first.
     pub async fn resolve(&self, address: &str) -> Result<Vec<SocketAddr>, Unresolved> {
-        Ok(self.candidates(address).await?.addresses)
+        Ok(self.candidates(address, Order::AsBefore).await?.addresses)
     }
 
     /// Starts a look-up, unless one is under way or has just ended.
@@ -139,13 +150,22 @@ impl Resolver {
         }
     }
 
+    pub(crate) fn note_dial(&self, address: &str, at: SocketAddr) {
+        if let Some(name) = self.name(address) {
+            name.send_modify(|Name { dialled, found, .. }| {
+                dialled.retain(|other| *other != at && found.contains(other));
+                dialled.push(at);
+            });
+        }
+    }
+
     pub(crate) fn note_success(&self, address: &str, at: SocketAddr) {
         if let Some(name) = self.name(address) {
             name.send_modify(|name| name.worked = Some(at));
         }
     }
 
-    pub(crate) async fn candidates(&self, address: &str) -> Result<Candidates, Unresolved> {
+    pub(crate) async fn candidates(&self, address: &str, order: Order) -> Result<Candidates, Unresolved> {
         if let Ok(literal) = address.parse() {
             return Ok(Candidates { addresses: vec![literal], worked: None, guess: None, doubt: None });
         }
@@ -153,11 +173,11 @@ impl Resolver {
         self.refresh(address);
         let deadline = {
             let name = name.borrow();
-            let asked = name.asked.filter(|_| name.candidates().is_ok());
+            let asked = name.asked.filter(|_| name.candidates(order).is_ok());
             asked.map_or_else(|| Instant::now() + self.patience, |asked| asked + GRACE)
         };
         let _may_be_slow = timeout_at(deadline, until_answered(&name)).await;
-        name.borrow().candidates()
+        name.borrow().candidates(order)
     }
 
     /// `None` for an IP address.
@@ -186,7 +206,7 @@ impl Name {
         self.failure.clone().map(Unresolved::Failed).or(self.asked.map(|_| Unresolved::Slow))
     }
 
-    fn candidates(&self) -> Result<Candidates, Unresolved> {
+    fn candidates(&self, order: Order) -> Result<Candidates, Unresolved> {
         let doubt = self.doubt();
         // An address that has worked comes first, unless the name has since been pointed elsewhere. Even then it comes
         // last, since a name server can be wrong. A look-up that is under way does not undo the answer before it.
@@ -198,6 +218,9 @@ impl Name {
             if !addresses.contains(address) {
                 addresses.push(*address);
             }
+        }
+        if order == Order::InTurn {
+            addresses.sort_by_key(|it| (!self.found.contains(it), self.dialled.iter().position(|other| other == it)));
         }
         let guess = self.seen.filter(|seen| doubt.is_some() && !addresses.contains(seen));
         addresses.extend(guess);

@@ -25,7 +25,8 @@ use crate::{Errand, Error, Outbox};
 const PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.client_patience();
 /// A node answers every call within 5 s. After this long the call is taken as lost.
 const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
-const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Sessions are looked at this often, for being overdue or stranded.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// A correction of the clock by less than this may be the network's delay.
 const CLOCK_SLACK_MS: u64 = 1000;
 
@@ -58,6 +59,8 @@ struct SessionState {
     progress_at: Moment,
     /// When it last sent a call while it had none in flight.
     sent_at: Moment,
+    /// Its patience has run out, and it has found no sound connection since.
+    is_stranded: bool,
     is_ready: bool,
     /// The connection at which it waits for its turn.
     waits_at: Option<NodeIndex>,
@@ -75,7 +78,7 @@ pub(super) struct Calls {
     turns: HashMap<NodeIndex, VecDeque<SessionId>>,
     resends: BinaryHeap<Reverse<(Moment, SessionId)>>,
     deadlines: BinaryHeap<Reverse<(Moment, SessionId)>>,
-    next_overdue_check: Moment,
+    next_review: Moment,
 }
 
 impl SessionState {
@@ -153,7 +156,7 @@ impl Calls {
             turns: HashMap::new(),
             resends: BinaryHeap::new(),
             deadlines: BinaryHeap::new(),
-            next_overdue_check: Moment(0),
+            next_review: Moment(0),
         }
     }
 
@@ -162,7 +165,7 @@ impl Calls {
         let session = self.sessions.entry(id).or_default();
         if session.outbox.is_empty() {
             session.node = nodes.route(now, &to).or(session.node.filter(|&node| nodes.is_sound(now, node)));
-            session.progress_at = now;
+            (session.progress_at, session.is_stranded) = (now, false);
         }
         let client = format_compact!("{}{id:x}", self.name_prefix);
         let call = Call { client, seq: 0, at: 0, ack: 0, to, event, args };
@@ -209,7 +212,7 @@ impl Calls {
                     self.resends.push(Reverse((resend_at, id)));
                     // No other node would shorten the wait for an overloaded shard.
                     if error.code == ErrorCode::Overloaded {
-                        session.progress_at = resend_at;
+                        (session.progress_at, session.is_stranded) = (resend_at, false);
                     }
                 }
                 session.make_ready(id, &mut self.ready);
@@ -225,7 +228,7 @@ impl Calls {
             error.is_declined = session.outbox.has_one_copy(reply.seq);
         }
         let Some(OpenCall { call, waiter, permit }) = session.outbox.handle_outcome(reply.seq) else { return };
-        session.progress_at = now;
+        (session.progress_at, session.is_stranded) = (now, false);
         nodes.handle_service(node, Errand::Call);
         if !session.outbox.is_empty() {
             session.make_ready(id, &mut self.ready);
@@ -258,12 +261,12 @@ impl Calls {
         });
     }
 
-    /// Sends again the calls of sessions that have had no answer of any kind.
+    /// Sends again the calls of sessions that have had no answer of any kind, or are stranded.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
-        if now < self.next_overdue_check {
+        if now < self.next_review {
             return;
         }
-        self.next_overdue_check = now + OVERDUE_CHECK_INTERVAL;
+        self.next_review = now + REVIEW_INTERVAL;
         for (id, session) in &mut self.sessions {
             let awaits_answer = session.outbox.in_flight() > 0;
             if let Some(node) = session.node.filter(|_| {
@@ -272,6 +275,13 @@ impl Calls {
                 nodes.suspect(now, node, Errand::Call);
                 session.leave_node();
                 session.make_ready(*id, &mut self.ready);
+            } else if let Some(node) = session.node.filter(|_| session.is_stranded && !session.outbox.is_empty()) {
+                // Its node may hold a call for seconds, so the next error is not waited for.
+                nodes.suspect(now, node, Errand::Call);
+                if !nodes.is_sound(now, node) && nodes.has_sound_primary(now) {
+                    session.leave_node();
+                    session.make_ready(*id, &mut self.ready);
+                }
             }
         }
     }
@@ -290,7 +300,7 @@ impl Calls {
         let mut next = self.resends.peek().map_or(Moment::NEVER, |Reverse((at, _))| *at);
         // After the machine's sleep, the clock is wrong until there is a primary again.
         let Some(primary) = nodes.primary() else { return next };
-        self.line_up(now, primary);
+        self.line_up(now, primary, nodes);
         let unix_ms = clock.unix_ms();
         for (&node, turns) in &mut self.turns {
             while !turns.is_empty() && !nodes.is_window_full(node) {
@@ -315,7 +325,7 @@ impl Calls {
     }
 
     /// Has each ready session that can send wait for its turn at its connection.
-    fn line_up(&mut self, now: Moment, primary: NodeIndex) {
+    fn line_up(&mut self, now: Moment, primary: NodeIndex, nodes: &Nodes) {
         for id in self.ready.drain(..) {
             let Some(session) = self.sessions.get_mut(&id) else { continue };
             session.is_ready = false;
@@ -326,6 +336,7 @@ impl Calls {
             }
             let node = *session.node.get_or_insert_with(|| {
                 session.progress_at = now;
+                session.is_stranded &= !nodes.is_sound(now, primary);
                 primary
             });
             if session.outbox.can_send(now) {
@@ -341,6 +352,7 @@ impl Calls {
                 continue;
             };
             if let Some(node) = session.node.filter(|_| now - session.progress_at > PATIENCE) {
+                session.is_stranded = true;
                 nodes.suspect(now, node, Errand::Call);
                 if nodes.primary() != Some(node) {
                     session.leave_node();

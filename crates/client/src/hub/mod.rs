@@ -165,6 +165,7 @@ impl Hub {
         let now = self.transport.clock.moment();
         match news {
             News::Caller(caller) => self.nodes.handle_caller(node, caller),
+            News::Greeted(name) => self.nodes.handle_greeting(node, name),
             News::Opened(link) => self.nodes.handle_opened(now, node, link),
             News::Silent(times) => self.nodes.handle_silence(now, node, times),
             News::HeardAgain => self.nodes.handle_late_answer(now, node),

@@ -8,7 +8,7 @@
 //! one that works, and a client that has seen its network *strained* is slower to look for one.
 //!
 //! A *given* address, one of the settings, may be a load balancer, and the only one that can be reached. So it is dialled
-//! again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
+//! again while its connections are in trouble, until it leads to a node that is not, and no dial of a *hint* from `via` delays it.
 
 mod feeds;
 mod setbacks;
@@ -20,13 +20,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use loom_net::Address;
+use loom_net::{Address, Order};
 use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, FrameStart, Path};
 use loom_units::Moment;
 use rand::seq::SliceRandom;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
+use crate::roaming::jittered;
 use crate::transport::Transport;
 use crate::{Error, FramePacer, Haste, LaneTraffic, Pulse, Roaming};
 
@@ -77,6 +78,8 @@ pub(super) struct Nodes {
     /// When the next given address may be dialled to be the primary, and when the next hint.
     next_hedge: Moment,
     next_hint_hedge: Moment,
+    /// When an address that has two connections which answer may next be dialled.
+    next_search: Moment,
     /// How often the machine has been seen to sleep.
     wakings: u32,
     haste: Haste,
@@ -133,6 +136,12 @@ struct Node {
     fed_at: Option<Moment>,
     suspected_at: Moment,
     suspect_until: Moment,
+    /// Whether the client has run out of patience with its present connection, since that last served.
+    has_failed: bool,
+    /// As the `hello` of its present connection has told.
+    name: String,
+    /// Kept by the first entry of an address.
+    suspects: setbacks::Suspects,
     redial_at: Moment,
     /// Connections in a row that failed or soon ended.
     failures: u32,
@@ -204,6 +213,7 @@ impl Nodes {
             unflushed: Vec::new(),
             next_hedge: Moment(0),
             next_hint_hedge: Moment(0),
+            next_search: Moment(0),
             wakings: 0,
             haste: Haste::default(),
             strained_until: Moment(0),
@@ -411,8 +421,8 @@ impl Nodes {
             return;
         }
         if let State::Candidate { since } = self.nodes[node].state {
-            if self.has_sound_primary(now) {
-                // It has lost the race, and would only be pinged for a minute.
+            if self.has_sound_primary(now) || !self.make_way_for(now, node) {
+                // It has lost the race or is of no help, and would only be pinged for a minute.
                 self.nodes[node].state = State::Changing;
                 return;
             }
@@ -472,7 +482,7 @@ impl Nodes {
         }
         // The jitter keeps a dead node's clients from all coming back at once.
         let wait = (FIRST_REDIAL * (1 << first.failures.min(8))).min(MAX_REDIAL);
-        first.redial_at = now + wait.mul_f64(rand::random_range(0.5..1.0));
+        first.redial_at = now + jittered(wait);
         first.failures = first.failures.saturating_add(1);
         first.last_fault = Some(why);
         let node = &mut self.nodes[index];
@@ -481,7 +491,7 @@ impl Nodes {
         node.in_flight = 0;
         node.window = None;
         (node.fed_at, node.revoked_at) = (None, None);
-        node.has_been_primary = false;
+        (node.has_been_primary, node.has_failed) = (false, false);
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
     }
@@ -530,7 +540,11 @@ impl Nodes {
         let is_due = |&first: &NodeIndex| {
             let node = &self.nodes[first];
             (node.is_given == is_given && node.twin_of.is_none() && now >= node.redial_at)
-                && if is_given { self.are_in_trouble(now, &connections(first)) } else { self.may_dial(now, first) }
+                && if is_given {
+                    self.are_in_trouble(now, first, &connections(first))
+                } else {
+                    self.may_dial(now, first)
+                }
         };
         // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
         let stalled = self.stalled.iter().copied().filter(is_due).rfind(|&first| connections(first).is_empty());
@@ -538,7 +552,13 @@ impl Nodes {
             of_kind().filter(is_due).min_by_key(|&first| (connections(first).len(), self.nodes[first].redial_at))
         });
         let Some(first) = first else { return };
+        let has_connections = !connections(first).is_empty();
         let entry = self.closed_entry(first);
+        if has_connections {
+            // A further connection may lead to another node.
+            self.nodes[entry].suspected_at = Moment(0);
+            self.next_search = now + jittered(MAX_REDIAL);
+        }
         self.dial(entry, State::Candidate { since: now });
         let first_wait = FIRST_HEDGE * self.patience(now);
         let next = if is_given { &mut self.next_hedge } else { &mut self.next_hint_hedge };
@@ -549,11 +569,12 @@ impl Nodes {
         }
     }
 
-    /// Whether one address's connections call for another. Two that answer but can't serve point to the cluster.
-    fn are_in_trouble(&self, now: Moment, connections: &[NodeIndex]) -> bool {
+    /// Whether one address's connections call for another. Two that answer but can't serve may point to the cluster.
+    fn are_in_trouble(&self, now: Moment, first: NodeIndex, connections: &[NodeIndex]) -> bool {
         let is_young = |&node: &NodeIndex| matches!(self.nodes[node].state, State::Candidate { since } if now - since < DIAL_AGAIN_AFTER);
         !connections.iter().any(is_young)
-            && connections.iter().filter(|&&node| self.is_responsive(now, node)).count() < 2
+            && (self.is_search_due(now, first)
+                || connections.iter().filter(|&&node| self.is_responsive(now, node)).count() < 2)
     }
 
     /// An entry for this one's address that has no connection.
@@ -719,7 +740,7 @@ impl Nodes {
         now >= self.strained_until && self.haste.is_on(now, self.transport.settings.silence)
     }
 
-    fn has_sound_primary(&self, now: Moment) -> bool {
+    pub(super) fn has_sound_primary(&self, now: Moment) -> bool {
         self.primary.is_some_and(|primary| self.is_sound(now, primary))
     }
 
@@ -737,6 +758,7 @@ impl Nodes {
     }
 
     fn dial(&mut self, node: NodeIndex, state: State) {
+        let order = if matches!(state, State::Candidate { .. }) { Order::InTurn } else { Order::AsBefore };
         self.nodes[node].state = state;
         self.nodes[node].wakings = self.wakings;
         let address = self.nodes[node].address.clone();
@@ -744,7 +766,9 @@ impl Nodes {
         let (keeps_dialling, given_up) = oneshot::channel();
         self.nodes[node].keeps_dialling = Some(keeps_dialling);
         let pulse = self.nodes[self.whole_node(node)].pulse.clone();
-        tokio::spawn(Link::new(node, address, lane, pulse, self.transport.clone(), self.news.clone()).run(given_up));
+        tokio::spawn(
+            Link::new(node, address, lane, pulse, self.transport.clone(), self.news.clone()).run(order, given_up),
+        );
     }
 }
 

@@ -10,7 +10,6 @@ from support.balanced_clients import CUT_OFF, ZONE, players_at_one_node, verdict
 
 @check
 @marks.slow
-@marks.open_bug("client-1")
 def balancer_calls_stay_at_a_cut_off_node(control):
     """Five nodes with `--public-address none` stand behind HAProxy, which sends each connection to the node with the
     fewest. Each library has that one address, and is connected to the node with the fewest. That node is cut off from

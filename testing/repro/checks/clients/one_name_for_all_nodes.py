@@ -11,7 +11,6 @@ from support.named_cluster import ZONE, players_of_a_name, verdict
 
 @check
 @marks.slow
-@marks.open_bug("client-2")
 def name_calls_stay_at_a_cut_off_node(control):
     """Five nodes with `--public-address none` have one host name, which each library has as its only address. The node
     that the clients have reached is cut off from the others. Each client then makes one call to a context on a sound

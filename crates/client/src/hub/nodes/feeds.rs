@@ -63,9 +63,12 @@ impl Nodes {
             self.primary = Some(node);
             self.nodes[node].has_been_primary = true;
         }
+        let is_staying = self.roaming.is_staying(now);
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let lifetime = if node.fed_at.is_some() { LEFT_LIFETIME } else { UNUSED_LIFETIME };
-            if node.is_open() && Some(index) != self.primary && now - node.used_at > lifetime {
+            // One that is kept through a stay would be tried after it, in place of a node that has not failed yet.
+            let is_spent = (node.has_failed && is_staying) || now - node.used_at > lifetime;
+            if node.is_open() && Some(index) != self.primary && is_spent {
                 node.state = State::Changing;
             }
         }
