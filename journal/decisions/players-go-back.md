@@ -55,7 +55,7 @@ The jitter's gain was not measured.
 | Keep the count of setbacks for each session | A server with thousands of sessions would always have one that roams. One count for the client is bounded. So that a stuck mirror can't keep calls at a cut-off node, the first setback of a call begins the count afresh. |
 | Slow renewals down to one in 2 s | That still grows with the number of topics. Sending none does not, and the search already finds out when the shard is back. |
 
-The price is that a client whose own node is still cut off when a long outage ends may wait for the rest of its stay, up to 12 s.
+The price is that a client whose own node is still cut off when a long outage ends may wait for the rest of its stay, up to 12 s. A stay has since been cut to [6 to 8 s](../bugs/b59f42ed-K313-a-stay-of-twelve-seconds.md).
 
 ## Wrong guesses
 

@@ -52,6 +52,7 @@ async def main(languages: list[str], pattern: str) -> bool:
     results += [await play(title, *it) for title, it in heavy.items() if pattern in title]
     for title, test in {
         "addresses: all clients refuse the same ones, and name them": addresses.are_refused_alike,
+        "addresses: `loom` asks a name's nodes until one is in touch": names.command_passes_nodes_out_of_touch,
         "numbers: a zero keeps its sign": zero.keeps_its_sign,
         "real nodes: the first call after a long sleep is applied": sleep.past_the_retry_window,
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import tempfile
@@ -51,6 +52,26 @@ async def through_trouble(languages: list[str]) -> None:
                 client.do("call", "open_room", to="/region:0", args={"room": language})
                 report = await client.report("open_room", wait=60)
                 expect("ok" in report, f"{language} does not come back while the name server is down: {report}")
+
+
+async def command_passes_nodes_out_of_touch(_: list[str]) -> None:
+    """Of three nodes under one name, only the last is in touch with its cluster."""
+    hosts = [f"127.0.0.{number}" for number in (1, 2, 3)]
+
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        is_in_touch = writer.get_extra_info("sockname")[0] == hosts[-1]
+        status, body = (200, '{"root": "world"}') if is_in_touch else (503, '{"out_of_touch": true}')
+        writer.write(f"HTTP/1.1 {status} \r\ncontent-length: {len(body)}\r\n\r\n{body}".encode())
+        writer.close()
+
+    async with contextlib.AsyncExitStack() as stack:
+        port = 0
+        for host in hosts:
+            server = await stack.enter_async_context(await asyncio.start_server(answer, host, port))
+            port = server.sockets[0].getsockname()[1]
+        variables = await name_server(Path(stack.enter_context(tempfile.TemporaryDirectory())), hosts)
+        await run(LOOM, "generate", "python", "--address", f"{NAME}:{port}", env=os.environ | variables)
 
 
 @contextlib.asynccontextmanager
