@@ -360,5 +360,6 @@ pub(super) fn is(value: &[u8], default: &Value) -> bool {
     if default.is_null() {
         return Tokens::new(value).read() == Some(Token::Nil);
     }
-    Payload { encoding: Encoding::Binary, bytes: value.to_vec() }.to_value::<Value>().is_ok_and(|it| it == *default)
+    let value = Payload { encoding: Encoding::Binary, bytes: value.to_vec() };
+    value.to_value_with(std::marker::PhantomData::<Value>).is_ok_and(|it| it == *default)
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::json::Tree;
 use crate::json_forms::{RAW_JSON, resembles_none};
 use crate::message_pack::{Token, Tokens};
-use crate::values::{Form, Sender, read_json, write};
+use crate::values::{Form, Guard, Sender, read_json, write};
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
 
 /// A value that can't be encoded, or bytes that are not the value wanted.
@@ -80,10 +80,10 @@ impl Payload {
         self.bytes.starts_with(&[Marker::Map32.to_u8(), 0, 0]) && has_token(&self.bytes, is_text_of_none)
     }
 
-    /// Decodes the value.
+    /// Decodes the value. A `serde_json::Value` gets each float as JSON has it, so one that is not finite is its name.
     pub fn to_value<'a, T: Deserialize<'a>>(&'a self) -> Result<T, BadPayload> {
         if self.encoding == Encoding::Binary {
-            return self.to_value_with(PhantomData);
+            return self.to_value_with(Guard::of_node(PhantomData));
         }
         self.check_depth()?;
         let text = str::from_utf8(&self.bytes).map_err(BadPayload::from_error)?;
@@ -196,4 +196,31 @@ fn is_text_of_none(token: Token<'_>) -> bool {
 
 fn is_not_finite(token: Token<'_>) -> bool {
     matches!(token, Token::F32(it) if !it.is_finite()) || matches!(token, Token::F64(it) if !it.is_finite())
+}
+
+#[test]
+fn a_value_of_any_form_has_the_same_floats_in_both_encodings() {
+    use serde_json::{Value, json};
+
+    let floats = (vec![f64::INFINITY, f64::NEG_INFINITY, f64::NAN, 0.1], [f32::INFINITY, 0.1], f64::INFINITY);
+    for encoding in [Encoding::Json, Encoding::Binary] {
+        let read: (Value, Vec<Value>, f64) = Payload::from_value(encoding, &floats).unwrap().to_value().unwrap();
+        let (doubles, singles) = (json!(["Infinity", "-Infinity", "NaN", 0.1]), vec![json!("Infinity"), json!(0.1)]);
+        assert_eq!(read, (doubles, singles, f64::INFINITY), "{encoding:?}");
+    }
+}
+
+/// Serde reads a tagged enum from a buffer of its own, out of a guard's sight.
+#[test]
+#[should_panic(expected = "plug-3")]
+fn a_value_of_any_form_within_a_tagged_enum_keeps_an_infinite_float() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "type")]
+    enum News<T> {
+        Rated { ratio: T },
+    }
+
+    let payload = Payload::from_value(Encoding::Binary, &News::Rated { ratio: f64::INFINITY }).unwrap();
+    let News::Rated { ratio } = payload.to_value::<News<serde_json::Value>>().unwrap();
+    assert_eq!(ratio, "Infinity", "plug-3: it is read as null");
 }

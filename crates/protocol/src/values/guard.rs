@@ -9,6 +9,7 @@ mod buffer;
 mod json;
 mod spellings;
 
+use std::any::type_name;
 use std::cell::Cell;
 use std::fmt;
 
@@ -17,7 +18,7 @@ use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 pub use self::json::{read_buffered, read_json, read_packed_json};
 use super::READ_DEPTH;
 use super::depth::{Depth, TooDeep};
-use crate::json_forms::RAW_JSON;
+use crate::json_forms::{RAW_JSON, name_of_float};
 
 /// Wraps a deserializer, and in turn all that it is given and hands out, to carry the depth along.
 pub struct Guard<T, const JSON: bool = false> {
@@ -44,6 +45,11 @@ impl<T> Guard<T> {
     pub fn new(deserializer: T) -> Self {
         Place::top(Sender::Client).guard(deserializer)
     }
+
+    /// Around a seed that reads what a node has sent. A `serde_json::Value` then gets the floats that it would in JSON.
+    pub(crate) fn of_node(seed: T) -> Self {
+        Place::top(Sender::Node).guard(seed)
+    }
 }
 
 impl<const JSON: bool> Place<JSON> {
@@ -65,6 +71,12 @@ impl<const JSON: bool> Place<JSON> {
     #[inline]
     fn wrap<E: de::Error>(self) -> Result<Self, E> {
         Ok(Self { depth: self.depth.wrap().map_err(too_deep)?, ..self })
+    }
+
+    /// By itself, a `serde_json::Value` would make `null` of a float that is not finite, which passes for `None`.
+    #[inline]
+    fn wants_floats_of_json<T>(self) -> bool {
+        !JSON && self.sender == Sender::Node && type_name::<T>() == type_name::<serde_json::Value>()
     }
 
     #[inline]
@@ -204,10 +216,19 @@ impl<'de, V: Visitor<'de>, const JSON: bool> Visitor<'de> for Guard<V, JSON> {
     }
 
     passes_on! {
-        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char) visit_f32(it: f32)
+        visit_unit() visit_none() visit_bool(it: bool) visit_char(it: char)
         visit_u8(it: u8) visit_u16(it: u16) visit_u32(it: u32) visit_u64(it: u64) visit_u128(it: u128)
         visit_i8(it: i8) visit_i16(it: i16) visit_i32(it: i32) visit_i64(it: i64) visit_i128(it: i128)
         visit_bytes(it: &[u8]) visit_borrowed_bytes(it: &'de [u8]) visit_byte_buf(it: Vec<u8>)
+    }
+
+    #[inline]
+    fn visit_f32<E: de::Error>(self, number: f32) -> Result<V::Value, E> {
+        if self.place.wants_floats_of_json::<V::Value>() {
+            // JSON has the shortest digits that tell it from other singles.
+            return self.visit_f64(number.to_string().parse().map_err(E::custom)?);
+        }
+        self.inner.visit_f32(number)
     }
 
     /// A type of integers or of floats has its own way to a number in JSON. So here any value is wanted, or a buffer takes it for later.
@@ -216,6 +237,9 @@ impl<'de, V: Visitor<'de>, const JSON: bool> Visitor<'de> for Guard<V, JSON> {
         let is_minus_zero = JSON && number == 0.0 && number.is_sign_negative();
         if is_minus_zero && !buffer::is_of_buffer::<V>() && spellings::are_zeros_integers() {
             return self.inner.visit_u64(0);
+        }
+        if self.place.wants_floats_of_json::<V::Value>() && !number.is_finite() {
+            return self.inner.visit_str(name_of_float(number));
         }
         self.inner.visit_f64(number)
     }

@@ -4,13 +4,11 @@ import json
 import subprocess
 
 import lab
-import marks
 from lab import CommandedCluster, check, require
 from support.attending_drivers import addresses_of
 
 
 @check
-@marks.open_bug("plug-3")
 def rust_client_reads_infinity_as_null(control):
     """P115. A result and a feed's record are infinite. A Rust client with default settings reads them as the consumer's
     own example does. It must get `"Infinity"`, as a JSON client does, and not `null`. The control speaks JSON."""
