@@ -1,6 +1,7 @@
 """What `loom generate` writes, under each language's compiler."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
@@ -8,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .driving import BINARIES, HERE, LOOM, ROOT, compile_csharp, expect, run
+from .driving import BINARIES, HERE, LOOM, ROOT, Failure, compile_csharp, expect, run
 
 PYTHON_CLIENT = ROOT / "clients/python"
 TSC = ROOT / "clients/typescript/node_modules/.bin/tsc"
@@ -54,6 +55,22 @@ async def for_awkward_types(languages):
             written = json.loads((folder / "written.json").read_text())
             expect(written == samples, f"C# read\n{samples}\nand wrote\n{written}")
             await run("mono", await compile_csharp("Nulls.exe", folder / "Awkward.cs", HERE / "typed/Nulls.cs"))
+            await takes_optional_arguments_only_by_name(folder)
+
+
+async def takes_optional_arguments_only_by_name(folder):
+    """A later build may add another before any of them, and a call by place would then give its value to that."""
+
+    async def compiles(arguments):
+        call = f"world.Subscribe_(Awkward.Class.Knight, null, {arguments})"
+        program = f"class P {{ static void Main() {{}} void Call(Awkward.WorldContext world) => {call}; }}"
+        (folder / "Places.cs").write_text(program)
+        with contextlib.suppress(Failure):
+            return await compile_csharp("Places.exe", folder / "Awkward.cs", folder / "Places.cs")
+
+    expect(await compiles("from: 1u"), "C# takes no optional argument by its name")
+    for value in ("1u", "null"):
+        expect(not await compiles(value), f"C# takes {value} as an optional argument by its place")
 
 
 async def for_emberfall(languages, address):

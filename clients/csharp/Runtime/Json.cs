@@ -51,6 +51,16 @@ namespace Loom
             return member;
         }
 
+        /// <summary>An object's members whose names are not among these, or null if there is none.</summary>
+        public Dictionary<string, Json> MembersBesides(ICollection<string> known)
+        {
+            if (Kind != JsonKind.Object) return null;
+            Dictionary<string, Json> others = null;
+            foreach (var member in Table)
+                if (!known.Contains(member.Key)) (others ?? (others = new Dictionary<string, Json>()))[member.Key] = member.Value;
+            return others;
+        }
+
         public static Json Parse(string text) => JsonText.Parse(text);
 
         public static implicit operator Json(bool value) => value ? True : False;
@@ -228,6 +238,12 @@ namespace Loom
         public static implicit operator Optional<T>(T value) => new Optional<T>(value);
     }
 
+    /// <summary>Stands before a method's optional arguments, so that each must be named, as in <c>Reward(gold: 100)</c>.</summary>
+    /// <remarks>A later build may add others, and a value that was given by its place would then go to one of those.</remarks>
+    public struct OptionalArgumentsNeedNames
+    {
+    }
+
     /// <summary>Builds an object, as in <c>new JsonObject { { "x", 3 }, { "y", 4 } }</c>.</summary>
     public sealed class JsonObject : IEnumerable
     {
@@ -237,6 +253,15 @@ namespace Loom
         public void Add(string key, Json value)
         {
             if (value != null) members[key] = value;
+        }
+
+        /// <summary>Adds those of <paramref name="others"/> whose names are still free. A null reference adds none.</summary>
+        public JsonObject With(Dictionary<string, Json> others)
+        {
+            if (others == null) return this;
+            foreach (var other in others)
+                if (!members.ContainsKey(other.Key)) Add(other.Key, other.Value);
+            return this;
         }
 
         public static implicit operator Json(JsonObject built) =>

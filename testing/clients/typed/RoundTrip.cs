@@ -21,6 +21,12 @@ static class RoundTrip
         // These are a later build's.
         Check(Load.FromJson(Json.Parse("{\"type\":\"Barrel\",\"weight\":1}")) is Load.Unrecognized);
         Check(Load.FromJson(Json.Parse("{\"type\":\"Sack\",\"weight\":1,\"age\":1}")) is Load.Sack);
+        var sack = Json.Parse("{\"type\":\"Sack\",\"weight\":1,\"age\":1}");
+        Check(Load.FromJson(sack).ToJson().Equals(sack));
+        var wallet = EverythingWallet.FromJson(Json.Parse("{\"Gold\":5,\"Silver\":6,\"Gems\":7}"));
+        wallet.Silver = null;
+        Check(wallet.ToJson().Equals(Json.Parse("{\"Gold\":5,\"Gems\":7}")) && wallet.UnrecognizedMembers["Gems"].AsInt32() == 7);
+        Check(full.Wallet.UnrecognizedMembers == null);
         Check(full.Only.Item1 == OnlyWord.Healed && OnlyWord_Json.FromJson("Wounded") == OnlyWord.Unrecognized);
         Check(full.Only.Item2 is OnlyWrapped.Healed && OnlyWrapped.FromJson(Json.Parse("{\"Wounded\":1}")) is OnlyWrapped.Unrecognized);
         Check(full.Only.Item3 is OnlyTagged.Healed);

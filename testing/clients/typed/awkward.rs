@@ -29,6 +29,14 @@ struct Everything {
     tiles: BTreeMap<(i8, i8), u8>,
     respelled: Vec<Respelled>,
     only: (OnlyWord, OnlyWrapped, Option<OnlyTagged>),
+    wallet: BTreeMap<Currency, u32>,
+}
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+enum Currency {
+    Gold,
+    Silver,
 }
 
 /// Each of its names is written otherwise than it is first read.
@@ -207,6 +215,7 @@ fn main() -> anyhow::Result<()> {
         tiles: [((1, -2), 3)].into(),
         respelled: vec![Respelled::Bare, Respelled::Full { clan: Some("red".into()), rank: Some(1), both: Some(2) }],
         only: (OnlyWord::Healed, OnlyWrapped::Healed(Some(1)), Some(OnlyTagged::Healed { points: 1 })),
+        wallet: [(Currency::Gold, 5)].into(),
     };
     let sparse = Everything { class: None, odd_name: None, limit: None, ..full.clone() };
     let schema: serde_json::Value = serde_json::from_str(&loom::application::<World>().schema())?;

@@ -25,6 +25,9 @@ const KEYWORDS: &str = "abstract as base bool break byte case catch char checked
     readonly ref return sbyte sealed short sizeof stackalloc static string struct switch this throw true try typeof uint \
     ulong unchecked unsafe ushort using virtual void volatile while";
 
+/// No value fits a parameter of this type, so the parameters after it can only be named.
+const BARRIER: &str = "global::Loom.OptionalArgumentsNeedNames";
+
 /// Stands for the operand in a [`Codec`]'s expressions. No literal has it unescaped.
 const IT: &str = "\0";
 
@@ -179,7 +182,10 @@ impl<'a> Writer<'a> {
         let mut parameters = Vec::from_iter(event.is_attend().then(|| format!("Client {}", scope.take("client"))));
         let args = if let Type::Object(fields) = self.application.resolve(&event.args) {
             let mut members = Vec::new();
-            for field in &fields {
+            // Optional arguments come last, and their order changes whenever one is added.
+            let (required, optional): (Vec<_>, Vec<_>) = fields.iter().partition(|field| field.is_required);
+            let first_optional = parameters.len() + required.len();
+            for &field in required.iter().chain(&optional) {
                 let (codec, mut parameter) = (self.field_codec(field, hint), pascal_case(&field.name));
                 if let Some(first) = parameter.get_mut(..1) {
                     first.make_ascii_lowercase();
@@ -198,6 +204,9 @@ impl<'a> Writer<'a> {
                     if field.is_required { "" } else { " = null" }
                 ));
                 members.push((field, codec.writing(&parameter)));
+            }
+            if !optional.is_empty() {
+                parameters.insert(first_optional, format!("{BARRIER} {} = default({BARRIER})", scope.take("_")));
             }
             object(&members)
         } else {
@@ -432,7 +441,13 @@ impl<'a> Writer<'a> {
                 members.push((field, write));
             }
         }
-        Body { write: object(&members), ..body }
+        // A client that sends a value back would otherwise erase what a later build has added to it.
+        let (known, others) = (scope.take("_known"), scope.take("UnrecognizedMembers"));
+        let names = Vec::from_iter(fields.iter().map(|field| quoted(&field.name))).join(", ");
+        body.fields.push(format!("internal static readonly {NAME_SET} {known} = new {NAME_SET} {{ {names} }};"));
+        body.fields.push(format!("{}public Dictionary<string, Json> {others};", comment(UNRECOGNIZED_MEMBERS)));
+        body.reads.push(format!("{others} = {IT}.MembersBesides({class}.{known}),"));
+        Body { write: format!("{}.With({others})", object(&members)), ..body }
     }
 
     /// A member with a type's name would otherwise hide that type.
@@ -442,6 +457,8 @@ impl<'a> Writer<'a> {
 }
 
 const UNRECOGNIZED: &str = "What a later build of the application has added.";
+const UNRECOGNIZED_MEMBERS: &str = "The members or keys that a later build has added, or null. They are written back.";
+const NAME_SET: &str = "global::System.Collections.Generic.HashSet<string>";
 
 /// For each choice of a union, an expression that tells whether `json` is that one. None unless their tags alone can tell.
 fn tag_tests(choices: &[Type]) -> Option<Vec<String>> {

@@ -24,8 +24,7 @@ static class Shipped
 
     static async Task Play(WorldContext world, string task)
     {
-        if (task == "reward") await world.Reward(100);
-        if (task == "reward-by-name") await world.Reward(gold: 100);
+        if (task == "reward") await world.Reward(gold: 100);
         if (task == "map") await world.SetPurse((await world.Purse()).Value);
         if (task == "list") await world.SetList((await world.List_()).Value);
     }
