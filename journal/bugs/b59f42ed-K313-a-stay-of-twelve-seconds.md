@@ -12,4 +12,4 @@
 
 **The cost.** By arithmetic, a client spends about 77% of a general outage at its base, where it spent 81%. The recovery of sixty nodes was not measured again.
 
-**The tests.** `a_stay_leaves_time_to_reach_another_node_within_ten_seconds`, and the last two scripts of `cuts.txt`.
+**The tests.** `a_stay_leaves_time_to_reach_another_node_within_ten_seconds`, and the two scripts about a long outage in `cuts.txt`.

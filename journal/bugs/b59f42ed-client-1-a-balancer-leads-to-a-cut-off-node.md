@@ -12,4 +12,4 @@
 
 **A sibling.** With a plain list of addresses too, a client only went round among its open connections after a long outage. If all of those stayed cut off, it never reached a serving node.
 
-**The tests.** `balancer_calls_stay_at_a_cut_off_node`, and the scripts of `testing/clients/scripts/cuts.txt`. Eight of those nine failed before, in each of the four libraries. The ninth bounds the dials.
+**The tests.** `balancer_calls_stay_at_a_cut_off_node`, and the scripts of `testing/clients/scripts/cuts.txt`. Nine of those ten were seen to fail first, in each of the four libraries. The other bounds the dials.

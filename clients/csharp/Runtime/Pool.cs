@@ -50,6 +50,8 @@ namespace Loom
         const double Suspicion = 7;
         /// <summary>An address that has two links which answer is dialled again only for this long after one has failed the client.</summary>
         const double SearchLasts = 3;
+        /// <summary>The client waits up to this long between such dials.</summary>
+        const double SearchInterval = 1;
         /// <summary>A node that has turned a feed away is avoided for this long, in which several more can be tried.</summary>
         const double Shunning = 30;
         /// <summary>Further addresses in <c>via</c> are ignored.</summary>
@@ -274,6 +276,7 @@ namespace Loom
                 var suspects = link.Node.Suspects;
                 foreach (var cleared in suspects.Where(it => it.Value <= Clock.Now).ToList()) suspects.Remove(cleared.Key);
                 link.SuspectUntil = suspects[link.NodeName] = Math.Max(link.SuspectUntil, Clock.Now + seconds);
+                foreach (var twin in link.Node.Links.Where(it => it.NodeName == link.NodeName)) twin.SuspectUntil = link.SuspectUntil;
                 link.SuspectedAt = link.Node.SuspectedAt = Clock.Now;
             }
             else if (course == Course.Return)
@@ -339,6 +342,8 @@ namespace Loom
             {
                 if (others.Exists(other => other.NodeName == link.NodeName))
                 {
+                    roaming.HandleRepeat();
+                    link.Node.Failures = 0;
                     link.Close("it leads to the same node");
                     return;
                 }
@@ -470,7 +475,7 @@ namespace Loom
             else nextHintHedge = next;
             // A given address has a head start, unless it has just failed.
             if (isGiven && best.LastDial == DialResult.None) nextHintHedge = Math.Max(nextHintHedge, now + FirstHedge * Patience);
-            if (best.Links.Count > 0) nextSearch = now + roaming.Jittered(LongestRedial);
+            if (best.Links.Count > 0) nextSearch = now + roaming.Jittered(SearchInterval);
             Dial(best, true).Poll();
         }
 

@@ -32,7 +32,7 @@ namespace Loom
         double lastSetback = double.NegativeInfinity;
         /// <summary>Whether any of the setbacks was a call's. Feeds alone must not keep a call at a node.</summary>
         bool hasCalls;
-        bool hasReturned;
+        bool hasReturned, isProlonged;
         double? roamUntil;
         double stayUntil;
 
@@ -61,13 +61,22 @@ namespace Loom
             return Course.Return;
         }
 
+        /// <summary>A dial has led to the same node again.</summary>
+        /// <remarks>A balancer may take 8 s or more to notice a cut, so the first roam doubles.</remarks>
+        public void HandleRepeat()
+        {
+            if (roamUntil == null || hasReturned || isProlonged) return;
+            roamUntil += FirstRoam;
+            isProlonged = true;
+        }
+
         /// <summary>The pause after a retryable error, for a client that has backed off to so many seconds.</summary>
         public double Pause(double longest) => Jittered(IsStaying ? PauseDuringStay : longest);
 
         void Begin(bool withCalls)
         {
             hasCalls = withCalls;
-            hasReturned = false;
+            hasReturned = isProlonged = false;
             roamUntil = null;
             stayUntil = 0;
         }

@@ -52,6 +52,8 @@ PATIENCE = 2.0
 SUSPICION = 7.0
 # An address that has two links which answer is dialled again only for this long after one has failed the client.
 SEARCH_LASTS = 3.0
+# The client waits up to this long between such dials.
+SEARCH_INTERVAL = 1.0
 # A node that has turned a feed away is avoided for this long, in which several more can be tried.
 SHUN = 30.0
 # A node answers within 5 s. After this long a request is taken as lost.
@@ -229,6 +231,9 @@ class Pool:
             node, now = self._nodes[link.address], monotonic()
             node.suspects = {name: until for name, until in node.suspects.items() if until > now}
             link.suspect_until = node.suspects[link.node_name] = max(link.suspect_until, now + seconds)
+            for twin in node.links:
+                if twin.node_name == link.node_name:
+                    twin.suspect_until = link.suspect_until
             link.suspected_at = node.suspected_at = now
         elif course == "return":
             for node in self._nodes.values():
@@ -287,6 +292,8 @@ class Pool:
             others = [other for other in node.links if other is not link and self.is_responsive(other)]
             if len(others) > 1:
                 if any(other.node_name == link.node_name for other in others):
+                    self._roaming.handle_repeat()
+                    node.failures = 0
                     link.close("it leads to the same node")
                     return
                 min(others, key=lambda other: other.suspected_at).close("the node does not serve")
@@ -443,7 +450,7 @@ class Pool:
         if self._stalls >= STALLS_BEFORE_GRACE and not under_way:
             node = next((due[it] for it in reversed(self._stalled) if it in due and not due[it].links), node)
         if node.links:
-            self._next_search = now + jittered(MAX_REDIAL)
+            self._next_search = now + jittered(SEARCH_INTERVAL)
         self._candidates.add(self._dial(node, "in turn"))
         first_wait = FIRST_HEDGE * self.patience()
         wait = min(first_wait * (1 << min(under_way, 8)), MAX_HEDGE)

@@ -37,7 +37,7 @@ class Roaming:
     def _begin(self, has_calls: bool) -> None:
         # Whether any of the setbacks was a call's. Feeds alone must not keep a call at a node.
         self._has_calls = has_calls
-        self._has_returned = False
+        self._has_returned = self._is_prolonged = False
         self._roam_until = math.inf
         self._stay_until = -math.inf
 
@@ -62,6 +62,15 @@ class Roaming:
         self._roam_until = math.inf
         self._stay_until = now + random.uniform(MIN_STAY, MAX_STAY)
         return "return"
+
+    def handle_repeat(self) -> None:
+        """A dial has led to the same node again.
+
+        A balancer may take 8 s or more to notice a cut, so the first roam doubles.
+        """
+        if self._roam_until < math.inf and not (self._has_returned or self._is_prolonged):
+            self._roam_until += FIRST_ROAM
+            self._is_prolonged = True
 
     def is_staying(self) -> bool:
         """Whether the client is to be at its base, and to dial no node that an error names."""

@@ -44,6 +44,8 @@ const DIALS_WHILE_PUT_OFF = 5;
 const SUSPICION_MS = 7000;
 /** An address that has two links which answer is dialled again only for this long after one has failed the client. */
 const SEARCH_LASTS_MS = 3000;
+/** The client waits up to this long between such dials. */
+const SEARCH_INTERVAL_MS = 1000;
 /** A node that has turned a feed away is avoided for this long, in which several more can be tried. */
 const SHUN_MS = 30_000;
 const UNUSED_LIFETIME_MS = 60_000;
@@ -245,10 +247,11 @@ export class Pool implements LinkOwner {
     link.hasFailed = true;
     if (course === "leave") {
       const [node, now] = [this.nodeOf(link), performance.now()];
-      link.suspectUntil = Math.max(link.suspectUntil, now + ms);
+      const until = Math.max(link.suspectUntil, now + ms);
+      for (const twin of [link, ...node.links]) if (twin.nodeName === link.nodeName) twin.suspectUntil = until;
       link.suspectedAt = node.suspectedAt = now;
-      for (const [name, until] of node.suspects) if (until <= now) node.suspects.delete(name);
-      node.suspects.set(link.nodeName, link.suspectUntil);
+      for (const [name, end] of node.suspects) if (end <= now) node.suspects.delete(name);
+      node.suspects.set(link.nodeName, until);
     } else if (course === "return") {
       for (const node of this.nodes.values()) node.suspects.clear();
       for (const other of this.links()) other.suspectUntil = 0;
@@ -289,7 +292,11 @@ export class Pool implements LinkOwner {
       if (this.ifSound(this.home)) return link.close("another node answered first");
       const others = node.links.filter((other) => other !== link && this.isResponsive(other));
       if (others.length >= 2) {
-        if (others.some((other) => other.nodeName === link.nodeName)) return link.close("it leads to the same node");
+        if (others.some((other) => other.nodeName === link.nodeName)) {
+          this.roaming.handleRepeat();
+          node.failures = 0;
+          return link.close("it leads to the same node");
+        }
         others.sort((a, b) => a.suspectedAt - b.suspectedAt)[0]!.close("the node does not serve");
       }
       // A slow handshake alone is no sign: a first connection often has one.
@@ -399,7 +406,7 @@ export class Pool implements LinkOwner {
     const free = stalled.flatMap((address) => due.filter((it) => it.address === address && it.links.length === 0));
     const node = free.pop() ?? due[0];
     if (!node) return;
-    if (node.links.length > 0) this.nextSearch = now + jittered(MAX_REDIAL_MS);
+    if (node.links.length > 0) this.nextSearch = now + jittered(SEARCH_INTERVAL_MS);
     this.candidates.add(this.dial(node, "in turn"));
     const firstWait = FIRST_HEDGE_MS * this.patience();
     this.nextHedge[next] = now + Math.min(firstWait * 2 ** underWay, MAX_HEDGE_MS);

@@ -28,6 +28,7 @@ export class Roaming {
   /** Whether any of the setbacks was a call's. Feeds alone must not keep a call at a node. */
   private hasCalls = false;
   private hasReturned = false;
+  private isProlonged = false;
   private roamUntil?: number;
   private stayUntil = 0;
 
@@ -50,6 +51,16 @@ export class Roaming {
     return "return";
   }
 
+  /**
+   * A dial has led to the same node again.
+   * A balancer may take 8 s or more to notice a cut, so the first roam doubles.
+   */
+  handleRepeat(): void {
+    if (this.roamUntil === undefined || this.hasReturned || this.isProlonged) return;
+    this.roamUntil += FIRST_ROAM_MS;
+    this.isProlonged = true;
+  }
+
   /** Whether the client is to be at its base, and to dial no node that an error names. */
   isStaying(): boolean {
     return performance.now() < this.stayUntil;
@@ -62,7 +73,7 @@ export class Roaming {
 
   private begin(hasCalls: boolean): void {
     this.hasCalls = hasCalls;
-    this.hasReturned = false;
+    this.hasReturned = this.isProlonged = false;
     this.roamUntil = undefined;
     this.stayUntil = 0;
   }

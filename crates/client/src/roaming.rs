@@ -55,6 +55,7 @@ pub struct Roaming {
     /// Whether any of the setbacks was a call's. Feeds alone must not keep a call at a node.
     has_calls: bool,
     has_returned: bool,
+    is_prolonged: bool,
     roam_until: Option<Moment>,
     stay_until: Moment,
 }
@@ -84,6 +85,13 @@ impl Roaming {
         (self.has_returned, self.roam_until) = (true, None);
         self.stay_until = now + rand::random_range(STAY);
         Course::Return
+    }
+
+    /// A dial has led to the same node again. A balancer may take 8 s or more to notice a cut, so the first roam doubles.
+    pub(crate) fn handle_repeat(&mut self) {
+        if let Some(until) = self.roam_until.filter(|_| !self.has_returned && !self.is_prolonged) {
+            (self.roam_until, self.is_prolonged) = (Some(until + FIRST_ROAM), true);
+        }
     }
 
     /// Whether the client is to be at its base, and to dial no node that an error names.

@@ -48,6 +48,8 @@ const DIAL_AGAIN_AFTER: Duration = Duration::from_millis(1500);
 /// The wait before dialling a node again doubles from the first to the last of these.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(1500);
+/// The longest wait between dials of addresses that have two connections which answer.
+const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
 /// A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
 /// and between dials, are then so many times as long. That still keeps a failover within 10 s.
@@ -557,7 +559,7 @@ impl Nodes {
         if has_connections {
             // A further connection may lead to another node.
             self.nodes[entry].suspected_at = Moment(0);
-            self.next_search = now + jittered(MAX_REDIAL);
+            self.next_search = now + jittered(SEARCH_INTERVAL);
         }
         self.dial(entry, State::Candidate { since: now });
         let first_wait = FIRST_HEDGE * self.patience(now);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use loom_units::Moment;
 
-use super::{Nodes, State};
+use super::{Node, Nodes, State};
 use crate::link::NodeIndex;
 use crate::{Course, Errand};
 
@@ -50,6 +50,10 @@ impl Nodes {
         let is_another_node = others.iter().all(|&other| self.nodes[other].name != self.nodes[new].name);
         if is_another_node {
             self.nodes[oldest].state = State::Changing;
+        } else {
+            self.roaming.handle_repeat();
+            let first = self.first_of(new);
+            self.nodes[first].failures = 0;
         }
         is_another_node
     }
@@ -91,6 +95,12 @@ impl Nodes {
                 }
                 let (first, name, until) =
                     (self.first_of(whole), self.nodes[node].name.clone(), self.nodes[node].suspect_until);
+                let is_of_address = |(index, twin): &(usize, &mut Node)| twin.twin_of.unwrap_or(*index) == first;
+                for (_, twin) in
+                    self.nodes.iter_mut().enumerate().filter(is_of_address).filter(|(_, it)| it.name == name)
+                {
+                    twin.suspect_until = until;
+                }
                 let suspects = &mut self.nodes[first].suspects;
                 suspects.until.retain(|_, until| *until > now);
                 suspects.until.insert(name, until);
