@@ -47,7 +47,7 @@ static class RealmTour
             await ada.Sell(market.Path, "tusk", price);
         }
         var first = (await market.Search("tusk")).Value;
-        var rest = (await market.Search("tusk", new Optional<ValueTuple<string, uint, string>?>(first.Last().Key))).Value;
+        var rest = (await market.Search("tusk", after: new Optional<ValueTuple<string, uint, string>?>(first.Last().Key))).Value;
         Check(first.Concat(rest).Select(offer => (int)offer.Key.Item2).SequenceEqual(Enumerable.Range(1, 25)));
         Check((await ada.Hall("main").Around("cs-ada")).Value.Any(line => line.Key == "cs-ada"));
 
