@@ -44,8 +44,8 @@ def csharp_drops_a_new_variant_that_is_a_key(control):
 @check
 def csharp_argument_changes_its_place(control):
     """N335. `reward(#[default] gold)` gains a last argument, `#[default] gems`, and the bindings are written again. The
-    unchanged call `Reward(100)` must still give gold, or else not compile while `Reward(gold: 100)` does. In the control
-    the call names its argument."""
+    unchanged call `Reward(100)` must still give gold, or else not compile while `Reward(gold: 100)` does. In the
+    control the call names its argument."""
     build, purses = {"BUILD": "1"}, []
     with CommandedCluster("shipped_game", 1, 0, FLAGS, lambda *_: build) as cluster:
         for number in "12":
