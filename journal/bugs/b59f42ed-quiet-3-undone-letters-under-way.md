@@ -10,6 +10,8 @@
 
 **Fix.** `loom.restore.sweep` visits every page that a shard has beneath a path, a stretch at a time, and names the subtrees that live elsewhere. Each question is about a path and not about a shard, so a move between two of them hides nothing. A subtree's restore sweeps once before it changes anything, and is `unsettled` while any address there has a follow-up to deliver. In place it sweeps again to mark what is left. That looks and marks in one event, so an operator's retry can't slip between the two. It replaces the listing of dead letters.
 
+Its first form also waited for the carriers of facts, which a busy neighbour on the same shard never leaves empty. The check `backup_restore_beside_a_feed` caught that.
+
 The index of senders would have been shorter to read, but it has only follow-ups, and each further kind of leftover would have needed an index of its own. The sweep found the next kind at once: [tasks of deleted contexts](b59f42ed-steward-9-restored-orphans.md).
 
 **Tests.** `leftovers::a_follow_up_from_an_address_that_the_backup_lacks_holds_the_restore_up` and `leftovers::addresses_on_other_shards_and_beyond_one_event_are_marked` among the command's tests, and the check `restore_in_place_delivers_letters_that_it_has_undone`.

@@ -33,7 +33,9 @@ impl Run {
                 self.check_run(slot, restore)?;
                 let cells = self.read(slot, &[], Usage::ReadAll);
                 let (is_loaded, exists) = (cells.get(DORMANT).is_some(), cells.get(EXISTS).is_some());
-                if !is_loaded && !exists {
+                // A carrier has the facts of all its shard's contexts, and sends them only to feeds.
+                let is_carrier = matches!(path.last(), Some((backup::SPOOL_KIND, _)));
+                if !is_loaded && !exists && !is_carrier {
                     self.check_settled(slot)?;
                 }
                 if let Some(undone) = &undone {
