@@ -175,9 +175,7 @@ impl SavedDirectory {
 
     /// A node that has joined a fork knew only its shards' records. Unless those prove the world whole, it may be a torn fork.
     fn closed_unless_whole(mut self) -> Self {
-        let shards =
-            self.records.iter().filter_map(|it| if let Record::Shard(shard) = it { Some(shard) } else { None });
-        if !ShardRecord::are_found_whole(shards) {
+        if !self.seems_complete() || !ShardRecord::are_found_whole(self.shards()) {
             for record in &mut self.records {
                 if let Record::Config(config) = *record {
                     *record = Record::UnprovenFork(config);
@@ -185,6 +183,24 @@ impl SavedDirectory {
             }
         }
         self
+    }
+
+    fn shards(&self) -> impl Iterator<Item = &ShardRecord> {
+        self.records.iter().filter_map(|it| if let Record::Shard(shard) = it { Some(shard) } else { None })
+    }
+
+    /// A node that was killed as it joined has saved only the first message of gossip, which need not have the torn shard.
+    fn seems_complete(&self) -> bool {
+        let nodes = self.records.iter().filter_map(|it| if let Record::Node(node) = it { Some(node) } else { None });
+        let known = BTreeSet::from_iter(nodes.clone().map(NodeRecord::id));
+        let holders = BTreeSet::from_iter(self.shards().flat_map(ShardRecord::holders));
+        let has_root = |record: &Record| matches!(record, Record::Config(config) if self.shards().any(|it| it.id == config.root_shard));
+        let has_its_shards =
+            |node: &NodeRecord| self.shards().filter(|it| it.preferred_leader == node.id()).count() >= node.lanes;
+        holders.contains(&NodeId::of(&self.name))
+            && holders.is_subset(&known)
+            && self.records.iter().any(has_root)
+            && nodes.filter(|node| node.health == Health::Up && !node.draining).all(has_its_shards)
     }
 }
 
@@ -313,20 +329,52 @@ fn a_directory_that_was_saved_with_the_loads_of_its_shards_is_read() {
     assert_eq!(SavedDirectory::decode(&saved.encode().unwrap()).unwrap().records, records);
 }
 
-#[test]
-fn a_config_without_proof_is_open_only_if_its_shards_were_found_whole() {
-    let config = ClusterConfig { cluster: crate::ClusterId(4), root_shard: ShardId(2), tolerate: 0 };
-    let is_open = |format, counter, flags: u8| {
-        let shard =
-            [2, 2, 1, counter, 1, 4, 0, 5, 3, flags, 6, 0, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12, 13];
-        let saved = saved_records(&[&[format, 1, b'n', 2, 0, 4, 2, 0][..], &shard].concat()).unwrap();
-        saved[0] == Record::Config(config)
-    };
-    let [torn, maybe_torn] = [8, 16];
-    let shards = [(1, 0), (0, 0), (1, torn), (1, maybe_torn)];
-    assert_eq!(
-        shards.map(|(counter, flags)| is_open(FORMAT_WITHOUT_PROOF, counter, flags)),
-        [true, false, false, false]
-    );
-    assert_eq!(shards.map(|(counter, flags)| is_open(FORMAT, counter, flags)), [true; 4]);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CONFIG: ClusterConfig = ClusterConfig { cluster: crate::ClusterId(4), root_shard: ShardId(0), tolerate: 1 };
+
+    /// Three nodes, each with a shard that the next has too.
+    fn world() -> Vec<Record> {
+        let names = ["a", "b", "c"];
+        let shards = (0..3).map(|place| {
+            let members = Vec::from([place, (place + 1) % 3].map(|it| NodeId::of(names[it])));
+            let founding = ShardRecord::founding(ShardId(place as u64), members[0], members);
+            Record::Shard(ShardRecord { term: Term(1), counter: 1, ..founding })
+        });
+        let nodes = names.map(|name| Record::Node(NodeRecord { name: name.into(), lanes: 1, ..NodeRecord::default() }));
+        shards.chain(nodes).collect()
+    }
+
+    fn is_open(format: u8, name: &str, records: Vec<Record>) -> bool {
+        let records = [Record::Config(CONFIG)].into_iter().chain(records).collect();
+        let mut bytes = SavedDirectory { name: name.into(), records }.encode().unwrap();
+        bytes[0] = format;
+        saved_records(&bytes).unwrap()[0] == Record::Config(CONFIG)
+    }
+
+    #[test]
+    fn a_config_without_proof_is_open_only_if_its_shards_were_found_whole() {
+        let changes: [fn(&mut ShardRecord); 4] =
+            [|_| {}, |it| it.counter = 0, |it| it.flags.torn = true, |it| it.flags.maybe_torn = true];
+        let worlds = changes.map(|change| {
+            let mut records = world();
+            let Record::Shard(shard) = &mut records[0] else { unreachable!() };
+            change(shard);
+            records
+        });
+        assert_eq!(worlds.clone().map(|it| is_open(FORMAT_WITHOUT_PROOF, "a", it)), [true, false, false, false]);
+        assert_eq!(worlds.map(|it| is_open(FORMAT, "a", it)), [true; 4]);
+    }
+
+    #[test]
+    fn no_part_of_a_directory_is_proof_and_neither_is_a_newcomers() {
+        assert!(!is_open(FORMAT_WITHOUT_PROOF, "d", world()));
+        for missing in 1..1 << 6 {
+            let part = world().into_iter().enumerate().filter(|(place, _)| missing & 1 << place == 0);
+            let part = Vec::from_iter(part.map(|(_, record)| record));
+            assert!(!is_open(FORMAT_WITHOUT_PROOF, "a", part.clone()), "{part:?}");
+        }
+    }
 }
