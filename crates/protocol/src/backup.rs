@@ -263,7 +263,7 @@ pub struct Source {
 
 /// The ids of the root shards of all clusters in which any of some contexts may have lived. Nothing if those are not all known.
 ///
-/// A cluster's own also names each backup that it has restored.
+/// It also names the moments at which whole worlds were handed on, and a cluster's own each backup that it has restored.
 pub type Lineage = Option<BTreeSet<String>>;
 
 /// Asks for a subtree's [`Source`] to be noted, in place of any earlier one.
@@ -297,7 +297,8 @@ pub struct Import {
     /// When the backup was taken, in Unix ms.
     #[serde(default)]
     pub at: Option<u64>,
-    /// The time from which nothing that the backup holds has run anywhere, if the operator knows one. Otherwise it may have run until now.
+    /// The time from which nothing that the backup holds has run anywhere, if the operator knows one. Otherwise it may have run until now,
+    /// and a command gives that time if some clock is ahead of the nodes'.
     #[serde(default)]
     pub stopped_at: Option<u64>,
     /// What to store.

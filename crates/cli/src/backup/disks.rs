@@ -15,7 +15,7 @@ use loom_upgrade::{Upgraded, is_salvage_unfinished};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
-use super::old_nodes;
+use super::{clocks, old_nodes};
 
 /// What is left of one cluster.
 pub(super) struct Disks {
@@ -41,6 +41,8 @@ pub(super) struct Directory {
     pub(super) skipped: Option<String>,
     /// What of it could not be read.
     pub(super) damage: Vec<String>,
+    /// When its log was last written, in Unix ms. A copy that has not kept its files' times has its own.
+    pub(super) written_at: Option<u64>,
     /// Whether a shard is intact only if this is its node's latest disk, though others are ahead of it.
     #[serde(skip)]
     pub(super) is_assumed_latest: bool,
@@ -64,6 +66,7 @@ impl Disks {
             match StoppedDirectory::open(path, scratch, &metadata) {
                 Ok(stopped) => {
                     directory.damage.clone_from(&stopped.damage);
+                    directory.written_at = last_write(path);
                     opened.push((place, stopped));
                 }
                 Err(error @ Unusable::Scratch(_)) => bail!("{}: {error}. TMPDIR says where", directory.path),
@@ -133,6 +136,11 @@ impl Disks {
         let best = self.shards[&shard].as_ref().expect("only such shards are read");
         Ok(Box::new(Upgraded::new(Store(best.pages().map_err(|_| Damaged)?))?))
     }
+}
+
+fn last_write(directory: &Path) -> Option<u64> {
+    let files = std::fs::read_dir(directory.join("log")).ok()?;
+    files.filter_map(|file| file.ok()?.metadata().ok()?.modified().ok()).max().map(clocks::unix_ms)
 }
 
 fn commonest_cluster(opened: &[(usize, StoppedDirectory)], directories: &[Directory]) -> Result<Option<u64>> {

@@ -70,6 +70,9 @@ pub(super) struct Header {
     /// The earlier files of its series that it takes parts from, by name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) needs: Vec<String>,
+    /// Of a rescue's directories, when the one that has been silent longest was last written, in Unix ms.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) oldest_disk_at: Option<u64>,
 }
 
 impl Header {
@@ -347,6 +350,7 @@ mod tests {
             without: Vec::new(),
             owners: BTreeMap::new(),
             needs: Vec::new(),
+            oldest_disk_at: None,
         };
         let mut bytes = Vec::new();
         let mut writer = Writer::new(&mut bytes, header).unwrap();

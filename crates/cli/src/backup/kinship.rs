@@ -11,6 +11,7 @@ use super::old_nodes;
 
 /// Begins an entry of a cluster's own lineage that names a backup which it has restored. No file has those entries.
 const BACKUP_MARK: char = '@';
+const PASSAGE_MARK: char = '~';
 
 /// All of it is empty in a node that is in no cluster.
 #[derive(Default, Deserialize)]
@@ -80,7 +81,21 @@ impl Kinship {
 
 /// What a restore of the backup adds to its cluster's lineage.
 pub(super) fn heritage(header: &Header) -> Lineage {
-    Some(header.lineage.clone()?.into_iter().chain([mark_of(header)]).collect())
+    let passage = passage_of(header).filter(|_| header.extent().has_every_context());
+    Some(header.lineage.clone()?.into_iter().chain([mark_of(header)]).chain(passage).collect())
+}
+
+/// Whether a cluster with this lineage goes on, by however many restores, from the backup's whole world as of that or a later moment.
+pub(super) fn has_come_through(own: &Lineage, header: &Header) -> bool {
+    let (Some(own), Some(passage)) = (own, passage_of(header)) else { return false };
+    let cluster = passage.split_inclusive(PASSAGE_MARK).next().unwrap_or_default();
+    own.range(passage.clone()..).next().is_some_and(|later| later.starts_with(cluster))
+}
+
+/// An entry of a lineage for a moment of one cluster. Those of later moments sort after it, since a whole world's cut raises
+/// all its clocks. A rescue has no lineage.
+fn passage_of(header: &Header) -> Option<String> {
+    Some(format!("{}{PASSAGE_MARK}{:016x}", header.cluster.as_ref()?, header.stamp.clock))
 }
 
 fn mark_of(header: &Header) -> String {

@@ -3,6 +3,7 @@
 mod bans;
 mod bucket;
 mod changes;
+mod clocks;
 mod consent;
 mod destination;
 mod disks;

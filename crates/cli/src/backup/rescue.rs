@@ -20,7 +20,7 @@ use serde_json::json;
 use super::destination::Destination;
 use super::disks::{Directory, Disks};
 use super::file::{Header, Totals, Writer};
-use super::{bans, old_nodes, summary};
+use super::{bans, clocks, old_nodes, summary};
 use crate::screen::Screen;
 
 #[derive(Args)]
@@ -93,7 +93,7 @@ pub(crate) async fn rescue(args: &RescueArgs, screen: Screen) -> Result<()> {
     let side_file = has_left_out.then(|| args.file.with_added_extension("left-out"));
     let beside = side_file.as_ref().map(|path| Destination::open(path, args.force)).transpose()?;
     let header = header(&rescue, &disks)?;
-    let bans = bans::of_directory(&disks.remembered);
+    let bans = bans::of_directory(&disks.remembered, header.at);
     let totals = write(&rescue, &header, &bans, destination.partial(), beside.as_ref().map(Destination::partial))?;
     beside.map(Destination::deliver).transpose()?;
     destination.deliver()?;
@@ -130,6 +130,7 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         running: disks.running(),
         owners: [].into(),
         needs: Vec::new(),
+        oldest_disk_at: disks.directories.iter().filter(|it| it.skipped.is_none()).filter_map(|it| it.written_at).min(),
         // The cells of `/` tell.
         has_tables: None,
         lineage: None,
@@ -157,7 +158,9 @@ fn write(rescue: &Rescue<'_>, header: &Header, bans: &[Ban], file: &File, side_f
     world.finish()
 }
 
-fn remarks(Directory { path, skipped, damage, is_assumed_latest }: &Directory) -> Vec<String> {
+fn remarks(Directory { path, skipped, damage, is_assumed_latest, written_at }: &Directory) -> Vec<String> {
+    let written = written_at.filter(|_| skipped.is_none()).map(clocks::time_of);
+    let written = written.map(|time| format!("{path} was last written at {}.", crate::dates::to_the_second(time)));
     let assumed = is_assumed_latest.then(|| {
         format!(
             "{path} is behind other disks, and is needed to prove a shard intact. If it is an earlier copy or snapshot of its \
@@ -165,7 +168,11 @@ fn remarks(Directory { path, skipped, damage, is_assumed_latest }: &Directory) -
         )
     });
     let skipped = skipped.iter().map(|why| format!("{path} is skipped: {why}."));
-    skipped.chain(damage.iter().map(|what| format!("{path} is damaged: {what}."))).chain(assumed).collect()
+    skipped
+        .chain(damage.iter().map(|what| format!("{path} is damaged: {what}.")))
+        .chain(written)
+        .chain(assumed)
+        .collect()
 }
 
 struct Report<'a> {

@@ -19,9 +19,10 @@ use loom_protocol::schema::{Build, Kind, Remembered};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
+use super::clocks::{self, CLOCKS_DIFFER_MS};
 use super::consent::{Consent, MustAsk};
 use super::file::Header;
-use super::kinship::{Kinship, heritage};
+use super::kinship::{Kinship, has_come_through, heritage};
 use super::owners::Linker;
 use super::selection::{self, Selection};
 use super::series::parse_time;
@@ -39,8 +40,6 @@ const UNRECORDED: &str = "What clients' events have paid out of the subtree sinc
                           is lost. No disk records those events.";
 const UNKNOWN_ORIGIN: &str = "Neither the file nor this cluster can tell whether the subtree has been in this cluster before. If it has not, add \
                               --never-here. Otherwise this is a restore in place. ";
-/// By so much the command's idea of the cluster's time may be behind.
-const CLOCKS_DIFFER_MS: u64 = 2000;
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -137,7 +136,8 @@ async fn load(
         "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
     );
     issuers::vet(operator, &header.issuers).await?;
-    let stopped_at = args.stopped_at.map(|time| end_of_history(header, time)).transpose()?;
+    let stopped_at = args.stopped_at.map(|time| clocks::end_of_history(header, time)).transpose()?;
+    consent.ask(Vec::from_iter(args.stopped_at.and_then(|time| clocks::old_disk(header, time))))?;
     let is_whole_world = header.extent().has_every_context();
     let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, selection) };
     if is_whole_world {
@@ -163,7 +163,8 @@ async fn load(
         stopped_at.is_none_or(|time| time <= client.time() + CLOCKS_DIFFER_MS),
         "by this cluster's clocks, --stopped-at is in the future; give the time in UTC, or set the clocks right"
     );
-    let by_lineage = kinship.has_had_contexts_of(header, &call(&session, &Path::root(), backup::LINEAGE, &()).await?);
+    let lineage = call(&session, &Path::root(), backup::LINEAGE, &()).await?;
+    let by_lineage = kinship.has_had_contexts_of(header, &lineage);
     let has_been_here = !header.root.is_root() && (is_own || !earlier.is_empty() || by_lineage == Some(true));
     ensure!(
         !(has_been_here && args.never_here),
@@ -185,7 +186,8 @@ async fn load(
     premises.has_been_here = Some(has_been_here);
     // Against a rescue's stamp this proves nothing, so the claim asks.
     let is_no_older = |other: &Source| other.cluster == header.cluster && other.stamp >= header.stamp;
-    premises.has_had_bans |= !is_copy || (!is_whole_world && earlier.iter().any(is_no_older));
+    let is_past = earlier.iter().any(is_no_older) || has_come_through(&lineage, header);
+    premises.has_had_bans |= !is_copy || (!is_whole_world && is_past);
     if !resumes {
         premises.owners = owners::survey(&session, &header.root, &build.kinds).await?;
     }
@@ -213,6 +215,7 @@ async fn load(
         let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
         let claim = async || {
             let mut harms = owners::missed_upgrades(selection, &remembered);
+            harms.extend(clocks::slow_nodes(loader.client.time()).filter(|_| stopped_at.is_none()));
             harms.extend(owners::missing_tables(&loader.session, header, build).await?);
             if is_in_place {
                 harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
@@ -272,18 +275,6 @@ async fn load(
         advice = format!("\n{}", founding::open(operator).await?);
     }
     Ok(advice)
-}
-
-/// The value of `--stopped-at`, in Unix ms.
-fn end_of_history(header: &Header, stopped: SystemTime) -> Result<u64> {
-    // A rescue is dated after the stop. Its date is a bound that no slip of the operator's can move.
-    let is_rescue = header.application.is_empty();
-    ensure!(
-        stopped >= header.taken() || is_rescue,
-        "--stopped-at is before the backup, which was taken at {}",
-        crate::dates::to_the_ms(header.taken())
-    );
-    Ok(stopped.max(header.taken()).duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
 async fn where_to_begin(
@@ -373,7 +364,7 @@ impl Loader<'_> {
         Import {
             stamp: self.header.stamp,
             at: Some(self.header.at),
-            stopped_at: self.stopped_at,
+            stopped_at: self.stopped_at.or_else(|| clocks::later_present(self.header, self.client.time())),
             parts,
             restore: self.restore.clone(),
         }

@@ -61,6 +61,22 @@ pub(crate) fn a_subtree_brings_them_along_but_none_that_was_lifted_here() {
     }
 }
 
+pub(crate) fn a_subtree_brings_only_those_that_are_later_than_its_world_however_that_has_come_here() {
+    let first = Game::with_farms("first", &["a", "b"]);
+    first.loom.says("ban ada", "banned");
+    let early = first.back_up("/farm:a");
+    first.loom.says("unban ada", "not banned");
+    let (second, third) = (Game::with_farms("first", &[]), Game::with_farms("first", &[]));
+    second.loom.says(&format!("restore {}", first.back_up("/")), "Restored");
+    third.loom.says(&format!("restore {}", second.back_up("/")), "Restored");
+    first.loom.says("ban eve", "banned");
+    for (file, count) in [(early, 0), (first.back_up("/farm:a"), 1)] {
+        third.call(r#"/ raze {"farm":"a"}"#);
+        third.loom.says(&format!("restore {file} --yes"), "Restored");
+        assert_eq!(bans_of(&third).as_array().unwrap().len(), count);
+    }
+}
+
 pub(crate) fn an_operator_whom_the_backup_bans_is_refused_before_anything_changes() {
     let old = Game::with_farms("first", &["a"]);
     old.loom.says("ban eve", "banned");

@@ -63,6 +63,33 @@ pub(crate) fn one_of_snapshots_from_different_moments_says_so_and_so_does_their_
     }
 }
 
+pub(crate) fn a_torn_one_tries_no_task_until_it_is_opened() {
+    let mut game = Game::of(LocalCluster::start(Game::options("first", 2)).unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    ["a", "b", "inn"].iter().for_each(|farm| game.settle(farm));
+    for place in ["/ n0", "/farm:a n0", "/farm:inn n0", "/farm:b n0"] {
+        game.loom.says(&format!("move {place}"), "");
+    }
+    snapshot(&mut game, 1, folder.path());
+    game.cluster.restart(1).unwrap();
+    game.cluster.await_health().unwrap();
+    game.loom.says("move /farm:b n1", "");
+    game.call("/farm:a lamb");
+    snapshot(&mut game, 0, folder.path());
+
+    ["n0", "n1"].iter().for_each(|node| drop(fork(&folder.path().join(node), "test").unwrap()));
+    let mut forked = start_on(folder.path(), 2);
+    forked.loom.soon_says("status", "not whole");
+    forked.call("/farm:a/sheep:dolly bill");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(forked.call("/farm:inn coins"), 0);
+
+    forked.cluster.kill(1);
+    std::fs::remove_file(folder.path().join("n1/unproven")).unwrap();
+    forked.cluster.restart(1).unwrap();
+    forked.awaits_coins("inn", 1);
+}
+
 pub(crate) fn a_copy_of_a_fork_needs_another_label() {
     let [first, second] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     snapshot(&mut Game::with_farms("first", &["a"]), 0, first.path());

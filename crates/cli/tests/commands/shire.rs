@@ -69,7 +69,7 @@ macro_rules! build {
                     self.wool.get()
                 }
 
-                #[internal]
+                #[event]
                 fn bill(&self, cx: &Cx<Self>) {
                     cx.start::<invoice>(1);
                 }

@@ -213,3 +213,16 @@ pub(crate) fn a_second_restore_leaves_out_the_spools_of_facts_also_if_it_is_resu
     assert!(resumed.finish().0 == 0 && paused.finish().0 != 0);
     assert!(!sent_spool.load(Ordering::Relaxed), "the resumed restore has loaded the spool");
 }
+
+pub(crate) fn a_rescued_disk_that_is_older_than_its_clusters_stop_is_asked_about() {
+    let (mut old, new) = (Game::with_farms("first", &["a"]), Game::with_farms("first", &[]));
+    old.cluster.kill(0);
+    let (disk, file, stopped) = (old.cluster.data_directory(0), old.file("rescued"), std::time::SystemTime::now());
+    let copied = stopped - std::time::Duration::from_secs(3600);
+    for log in std::fs::read_dir(disk.join("log")).unwrap() {
+        std::fs::File::open(log.unwrap().path()).unwrap().set_modified(copied).unwrap();
+    }
+    old.loom.says(&format!("rescue {file} {}", disk.display()), "was last written at");
+    new.loom.ends_with(1, &format!("restore {file} --stopped-at {}", crate::date_of(stopped)), "old copy");
+    new.loom.says(&format!("restore {file} --stopped-at {}", crate::date_of(copied)), "Restored");
+}

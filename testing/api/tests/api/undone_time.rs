@@ -138,7 +138,12 @@ fn a_cursor_into_expired_records_of_an_unknown_history_passes_over_nothing() {
     }
 }
 
-/// A limit under "Backups and restores" in the guarantees. The old cluster may have run for a day.
+#[test]
+fn the_commands_time_counts_if_the_nodes_clocks_are_behind_it() {
+    assert_eq!(parked_of_a_chain_after(3, |import| Import { stopped_at: Some(START_MS + 24 * HOUR_MS), ..import }), 24);
+}
+
+/// A limit under "Backups and restores" in the guarantees. The old cluster may have run for a day, and the command's clock is slow too.
 #[test]
 fn work_that_is_due_after_the_time_of_slow_clocks_counts_as_new() {
     assert_eq!(parked_of_a_chain_after(3, |import| import), 3);

@@ -27,7 +27,6 @@ def fork_all(rig):
 
 
 @check
-@marks.open_bug("lead-7")
 def closed_fork_tries_a_task(control):
     """K228. Ada's purchase is pending. Her region moves between the snapshots of a fork, which is therefore torn and
     keeps players out. It must not charge her card. In the control her purchase has ended before the snapshots."""
@@ -62,7 +61,6 @@ def has_saved_the_cluster(rig, node):
 @check
 @marks.slow
 @marks.needs_old_programs
-@marks.open_bug("lead-5")
 def half_joined_node_opens_a_torn_fork(control):
     """K227, N445. A torn fork of 7a0581c4 gets 250 bans, so gossip needs two messages for all that it knows. The torn
     shard's leader restarts, which puts its record in the second. A node joins on a slow disk, and is killed as it first

@@ -39,7 +39,6 @@ def restore_into_new_nodes(file):
 
 @check
 @marks.slow
-@marks.open_bug("steward-4")
 def rescue_outlives_ended_bans(control):
     """P105. A cluster bans 23,000 players a week, each for a minute. After three weeks it lists no ban, and its disk
     is rescued whole. That file must be restored. In the control the cluster has run for two weeks.

@@ -1,12 +1,10 @@
 """A ban that was lifted, and an older backup that has it."""
 
-import marks
 from lab import check, require
 from support.backup_world import World, scratch
 
 
 @check
-@marks.open_bug("steward-5")
 def lifted_ban_stays_lifted_through_two_restores(control):
     """P147, and docs/recovery.md: a subtree brings no bans if it has been here as of a later moment.
 

@@ -100,6 +100,8 @@ pub(crate) struct Tasks {
     /// The version of the shard's map by which all known tasks are this shard's.
     map_version: u32,
     ignores_concurrency: bool,
+    /// No try may start.
+    pub(crate) are_held: bool,
     next_warning: Moment,
     parked_arrivals: Arrivals,
 }
@@ -250,7 +252,7 @@ impl Tasks {
             self.set_stage(&task.clone(), Stage::Ready);
         }
         let mut has_more = !self.unexamined.is_empty() || !self.strays.is_empty();
-        for kind in Vec::from_iter(self.queues.keys().cloned()) {
+        for kind in Vec::from_iter(self.queues.keys().filter(|_| !self.are_held).cloned()) {
             has_more |= self.start_tries(core, &kind, spec_of(&kind));
         }
         self.queues.retain(|_, queue| !queue.is_idle());

@@ -51,7 +51,7 @@ impl Undone {
 
     /// The latest time at which it may have ended.
     fn ended_ms(&self, now_ms: u64) -> u64 {
-        self.stopped_ms.unwrap_or(now_ms).min(now_ms)
+        self.stopped_ms.unwrap_or(now_ms)
     }
 
     pub(super) fn is_in_place(&self) -> bool {
