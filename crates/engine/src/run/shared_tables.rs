@@ -20,9 +20,20 @@ use crate::{Collection, End};
 pub(super) struct TableUse {
     /// Those that it has read from its shard's copy, each as it was there.
     read: Vec<(FieldId, Option<Published>)>,
-    published: Vec<FieldId>,
-    /// While the root's upgrade runs: the tables whose drafts have no rows from before that.
-    fresh_drafts: Option<Vec<FieldId>>,
+    /// Each with the mark of the write set from before its publishing.
+    published: Vec<(FieldId, usize)>,
+    /// While the root's upgrade runs: the tables whose drafts have no rows from before that, each with the mark of its first use.
+    fresh_drafts: Option<Vec<(FieldId, usize)>>,
+}
+
+impl TableUse {
+    /// Forgets what the writes from `mark` on have done. What was read may have been passed on, so that stays.
+    #[cold]
+    pub(super) fn undo_from(&mut self, mark: usize) {
+        for tables in [&mut self.published].into_iter().chain(&mut self.fresh_drafts) {
+            tables.retain(|&(_, since)| since < mark);
+        }
+    }
 }
 
 impl Scope {
@@ -66,10 +77,11 @@ impl Scope {
             self.is_upgrading_root() || !manifest.broken_drafts.contains(&table.prefix()),
             "an upgrade has dropped the rows that were staged before it: call `discard_draft`, and stage all rows again"
         );
+        let mark = self.run().state.write_set.mark();
         self.clear(manifest.draft_and_published(table)[1]);
         manifest.publish(table, self.now_ms(), self.seed());
         self.put(MANIFEST, &[], &manifest.to_cell());
-        self.run().tables.get_or_insert_default().published.push(table);
+        self.run().tables.get_or_insert_default().published.push((table, mark));
     }
 
     /// Shows `visit` a table's rows in the event's revision, from `key` on, for as long as it returns true. It must not use any scope.
@@ -163,15 +175,16 @@ impl Scope {
     /// Returns whether the root's upgrade is running, and has not used this draft before.
     fn note_draft_in_upgrade(&self, table: FieldId) -> bool {
         let mut run = self.run();
+        let mark = run.state.write_set.mark();
         let fresh = run.tables.as_mut().and_then(|tables| tables.fresh_drafts.as_mut());
-        fresh.filter(|fresh| !fresh.contains(&table)).map(|fresh| fresh.push(table)).is_some()
+        fresh.filter(|fresh| fresh.iter().all(|it| it.0 != table)).map(|fresh| fresh.push((table, mark))).is_some()
     }
 
     /// A run that stages what it has made of an older edition would undo the `latest`, so it waits until that is in effect.
     fn await_latest_if_read(&self, table: FieldId, latest: Option<Published>) {
         let run = &mut *self.run();
         let tables = run.tables.get_or_insert_default();
-        if tables.published.contains(&table) {
+        if tables.published.iter().any(|it| it.0 == table) {
             return;
         }
         // An attempt reads one revision on all its shards, and a callee may have read any table of that.

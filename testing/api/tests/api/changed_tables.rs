@@ -88,6 +88,30 @@ build!(
         cx.former::<Shared<Price>>("prices").publish();
     }
 );
+build! {
+    hesitant,
+    prices.copper,
+    2,
+    #[upgrade(converts = ["prices"])]
+    fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
+        assert!(self.try_gift().is_err());
+        for (ware, price) in cx.shared::<super::silver::Price>().entries() {
+            self.stage(ware, 100 * price.silver);
+        }
+        self.publish();
+    }
+
+    #[internal]
+    fn try_gift(&self) -> Result<(), super::Refusal> {
+        self.stage(9, 0);
+        Err(super::Refusal::NoGifts)
+    }
+}
+
+#[loom::refusal]
+enum Refusal {
+    NoGifts,
+}
 
 mod booking {
     #[loom::context]
@@ -150,6 +174,13 @@ fn an_upload_that_an_upgrade_interrupts_is_published_neither_unconverted_nor_in_
     shop.root().stage(2, 500);
     shop.root().publish();
     assert_eq!(shop.root().list(), [(2, 500)]);
+}
+
+#[test]
+fn an_upgrade_drops_an_interrupted_upload_though_its_first_use_of_the_draft_is_undone() {
+    let shop = shop(1);
+    shop.root().stage(2, 5);
+    assert_eq!(shop.upgrade::<hesitant::Shop>().root().list(), [(1, 300)]);
 }
 
 #[test]
