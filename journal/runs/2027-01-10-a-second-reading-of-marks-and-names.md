@@ -7,7 +7,7 @@ A model that wrote none of them read the fixes of marked methods, read-only meth
 ## What was tried
 - **What a run remembers besides its writes.** Each member was held against `undo_on_error`. The notes on shared tables were not undone, which is [undo-1](../bugs/b59f42ed-undo-1-an-undone-publish-loses-rows.md).
 - **Names within undone calls.** Random programs created, deleted, paid, wrote to and moved three unique players, mostly to another room than `detach` was told. They did so within calls of the root's own method, two deep, of which most failed.
-  A model gave every answer of `cx.named`, `cx.address_of` and `cx.create_unique`, also those within undone calls, and the number of follow-ups that the last players had got. It agreed on 3,784 programs, on one node and on three.
+  A model gave every answer of `cx.named`, `cx.address_of` and `cx.create_unique`, also those within undone calls, and the number of follow-ups that the last players had got. It agreed on 3,784 programs on one node and on three, and on 1,375 more amid 54 moves and 9 kills.
 - **Only read, not run:** read-only methods, rejected timers, and forwarding addresses that wait for the directory. Shared tables after an outage were not tried.
 
 ## The tests that changed
