@@ -113,6 +113,11 @@ impl Room {
     }
 
     #[internal]
+    fn is_spent(&self) -> bool {
+        true
+    }
+
+    #[internal]
     fn serve(&self) -> Result<(), Refusal> {
         Err(Refusal::Closed)
     }
@@ -150,10 +155,35 @@ mod earlier {
         fn create(&self, name: Name) {
             self.rooms.create(&name);
         }
+
+        #[event]
+        fn give(&self, cx: &Cx<Self>, from: Address<Room>, to: Address<Room>) {
+            cx.owned(&to).unwrap().take(cx.owned(&from).unwrap().let_go(&to));
+        }
     }
 
     #[loom::events]
     impl Room {
+        #[internal]
+        fn let_go(&self, to: &Address<Self>) -> Parcel<Self> {
+            self.rooms.detach(&loom::name!("x"), to).unwrap()
+        }
+
+        #[internal]
+        fn take(&self, room: Parcel<Self>) {
+            assert!(self.rooms.attach(room).is_ok());
+        }
+
+        #[event]
+        fn retire(&self, cx: &Cx<Self>) {
+            cx.delete_self_if().is_spent();
+        }
+
+        #[internal]
+        fn is_spent(&self) -> bool {
+            true
+        }
+
         #[event]
         fn create(&self, name: Name) {
             self.rooms.create(&name);
@@ -487,6 +517,38 @@ fn a_restored_follow_up_reaches_no_namesake_of_a_receiver_that_was_deleted_befor
         assert_eq!(inn.coins(BX), 0, "after {further_restores} further restores");
         assert_eq!(inn.letter().rejection.code, "no_such_context");
     }
+}
+
+#[test]
+fn a_follow_up_to_a_former_address_reaches_no_namesake_once_the_forwarding_address_has_expired() {
+    let mut inn = Inn::empty::<earlier::World>(START_MS).with_rooms();
+    inn.create(BX);
+    inn.call("/", "give", json!({"from": B, "to": C}));
+    inn.wait(590);
+    // The second waits behind the first, and so has yet to be shown the way.
+    inn.call(C, "pay", json!({"to": BX}));
+    inn.call(C, "pay", json!({"to": BX}));
+    inn.wait(500);
+    inn.create(BX);
+    let mut inn = inn.successor(None);
+    assert_eq!([inn.coins("/room:c/room:x"), inn.coins(BX)], [1, 0]);
+    assert_eq!(inn.letter().rejection.code, "no_such_context");
+}
+
+#[test]
+fn a_request_for_a_deletion_that_has_lost_its_way_is_kept() {
+    let (mut inn, asker) = (Inn::empty::<earlier::World>(START_MS).with_rooms(), "/room:b/room:x/room:k");
+    [BX, asker].into_iter().for_each(|room| inn.create(room));
+    inn.call(asker, "pay", json!({"to": BX}));
+    inn.call(asker, "retire", json!({}));
+    inn.call("/", "give", json!({"from": B, "to": C}));
+    inn.wait(3600);
+    // The context that has come since is not its owner.
+    inn.create(BX);
+    let mut inn = inn.successor(None);
+    assert_eq!(inn.letter().event, "loom.retire");
+    inn.retry(&["/room:c/room:x"]).unwrap();
+    assert!(inn.back_up("/").parts.iter().all(|part| !part.exists || !part.context.as_str().ends_with("room:k")));
 }
 
 /// The world as it comes back from a backup of an earlier release.
