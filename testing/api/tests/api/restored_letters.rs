@@ -539,7 +539,8 @@ fn a_follow_up_to_a_former_address_reaches_no_namesake_once_the_forwarding_addre
 fn a_request_for_a_deletion_that_has_lost_its_way_is_kept() {
     let (mut inn, asker) = (Inn::empty::<earlier::World>(START_MS).with_rooms(), "/room:b/room:x/room:k");
     [BX, asker].into_iter().for_each(|room| inn.create(room));
-    inn.call(asker, "pay", json!({"to": BX}));
+    // So many are in flight at once, and are shown the way together.
+    (0..128).for_each(|_| drop(inn.call(asker, "pay", json!({"to": BX}))));
     inn.call(asker, "retire", json!({}));
     inn.call("/", "give", json!({"from": B, "to": C}));
     inn.wait(3600);
