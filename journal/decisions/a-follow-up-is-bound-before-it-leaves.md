@@ -42,9 +42,12 @@ An era is safe however late it is, since an old one only proves less. The one su
 - An event that changes an address's hands and sends to it is answered from its own intents, by places. No list of changes has to travel.
 - A resolution that carries ids leaves one commit after the answers. Without that, a deposed leader could bind after its successor had shown the event.
 - A shard that counted as silent for only a second would hold replies for a tenth of a long outage. So it stays silent until it answers a probe in time.
+- `features_soak_in_place` lost 200 coins to dead letters on a starved machine, with no fault. The receiver's shard was too busy to answer in time, and a restore in place had put all its addresses in doubt. So the mark of a deletion now keeps the id, and is taken back if that context is restored. A restore's own era counts only against follow-ups from backups.
 - The caravan's seeds failed at first: its riders have namesakes, and its judge knew no rejection in doubt.
 
 ## What it costs
+The game sends no follow-up to an address, so none of its replies is held. It was not timed.
+
 - An event that sends to another shard, and those behind it on its shard, are answered when that shard has committed and answered. The follow-up is logged twice, and leaves one commit later. A participant that has sent one keeps its locks for a commit longer.
 - When a shard falls silent, each shard that sends there holds its replies once, for 100 ms or six commits.
 - A hold also runs out if a third shard's event is replacing the receiver and needs the sender's shard, or if two shards each replace the other's receiver. The follow-up is then rejected. That takes a true race.

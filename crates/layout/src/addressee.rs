@@ -44,6 +44,8 @@ pub enum Addressee {
     Unbound(Box<Unbound>),
     /// The first to come to an address that was unused. Its incarnation has this number, or else the `era` of the sending must do.
     First { incarnation: u64, era: Era },
+    /// An unbound one of this era, from a backup. That has no trace of deleted contexts, so it is for none that has come since.
+    RestoredUnbound(Era),
 }
 
 /// A sending whose receiver is not known. It is for no context, unless its address has provably not changed hands since.
@@ -81,7 +83,7 @@ impl Addressee {
     pub fn postmark(&self) -> Option<&Postmark> {
         match self {
             Self::AsOf(sent) | Self::Restored(sent, _) | Self::Vouched(sent, _) | Self::Forgotten(sent) => Some(sent),
-            Self::Whoever | Self::Context(_) | Self::Unbound(_) | Self::First { .. } => None,
+            Self::Whoever | Self::Context(_) | Self::Unbound(_) | Self::First { .. } | Self::RestoredUnbound(_) => None,
         }
     }
 
@@ -97,8 +99,10 @@ impl Addressee {
     /// The same, once it has been [restored](Self::Restored). The first restore is the one that counts.
     pub fn restored_at(self, unix_ms: u64) -> Self {
         // A backup does not count incarnations.
-        if let Self::First { era, .. } = self {
-            return Self::Unbound(Box::new(Unbound { era, ..Unbound::default() }));
+        match &self {
+            Self::First { era, .. } => return Self::RestoredUnbound(*era),
+            Self::Unbound(sent) => return Self::RestoredUnbound(sent.era),
+            _ => {}
         }
         match self.postmark() {
             Some(sent) if !matches!(self, Self::Restored(..) | Self::Forgotten(_)) => {

@@ -288,7 +288,7 @@ fn sweep_page(
         succession::forget_old(&mut core.state, slot, cutoff);
         forget_restored_arrival(&mut core.state, slot);
         if was_in_use && !leads_to_a_context(&core.state.pages[slot].cells) {
-            witness.note_loss(&mut core.state, slot);
+            witness.note_loss(&mut core.state, slot, None);
         }
         awaits_era = witness.review(&mut core.state, slot);
     }

@@ -11,7 +11,7 @@ use crate::addressee::{Era, Eras};
 use crate::core::Core;
 use crate::message::BetweenShards;
 use crate::message::binding::{Binding, Tag};
-use crate::records::{ChangeOfHands, Record, Records};
+use crate::records::{ChangeOfHands, Record, Records, Standing};
 use crate::state::layout::CHANGE_OF_HANDS;
 use crate::state::{Slot, State};
 
@@ -19,7 +19,7 @@ use crate::state::{Slot, State};
 const MIN_PERIOD: Duration = Duration::from_secs(1);
 const MAX_PERIOD: Duration = Duration::from_secs(30);
 /// The sweep sees to any further ones.
-const MAX_NEWCOMERS: usize = 1024;
+const MAX_NEWCOMERS: usize = 16_384;
 
 /// That an era began after the shard's clock had this reading.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,12 +48,8 @@ pub(crate) struct Witness {
 }
 
 /// Whether the address has stood for no other context than its present [holder], if any, since `era` began.
-pub(in crate::background) fn is_unchanged_since(page: Records<'_>, era: Era) -> bool {
-    match page.read(CHANGE_OF_HANDS) {
-        None => true,
-        Some(ChangeOfHands::Before(witnessed)) => witnessed <= era,
-        Some(ChangeOfHands::At(_)) => false,
-    }
+pub(in crate::background) fn is_unchanged_since(page: Records<'_>, era: Era, is_restored: bool) -> bool {
+    ChangeOfHands::of(page).standing().is_ok_and(|it| it.since <= era && (!is_restored || it.for_restored <= era))
 }
 
 fn write(state: &mut State, slot: Slot, change: ChangeOfHands) {
@@ -65,22 +61,29 @@ fn period(core: &Core) -> Duration {
 }
 
 impl Witness {
-    /// The address at `slot` has ceased to stand for a context.
-    pub(super) fn note_loss(&mut self, state: &mut State, slot: Slot) {
-        write(state, slot, ChangeOfHands::At(state.totals.clock));
+    /// The address at `slot` has ceased to stand for a context, which may have been `deleted`.
+    pub(super) fn note_loss(&mut self, state: &mut State, slot: Slot, deleted: Option<u64>) {
+        let clock = state.totals.clock;
+        let change = match (deleted, ChangeOfHands::of(state.records(slot)).standing()) {
+            (Some(id), Ok(until_then)) => ChangeOfHands::Deleted { clock, id, until_then },
+            _ => ChangeOfHands::At(clock),
+        };
+        write(state, slot, change);
         self.is_wanted = true;
     }
 
     /// It stands for one that has come, or that a restore has brought.
     pub(super) fn note_arrival(&mut self, state: &mut State, slot: Slot, is_restored: bool) {
         let Eras { forgotten, restored, .. } = state.eras;
-        // A backup has no trace of deleted contexts, so its follow-ups are for none that comes later.
-        let floor = if is_restored { forgotten } else { forgotten.max(restored) };
-        match state.records(slot).read(CHANGE_OF_HANDS).unwrap_or(ChangeOfHands::Before(Era::default())) {
-            ChangeOfHands::Before(era) if era < floor => write(state, slot, ChangeOfHands::Before(floor)),
-            ChangeOfHands::At(_) if self.newcomers.len() < MAX_NEWCOMERS => {
-                self.newcomers.push(state.pages[slot].path.clone());
+        let floor = Standing { since: forgotten, for_restored: if is_restored { forgotten } else { restored } };
+        let (page, path) = (state.records(slot), &state.pages[slot].path);
+        let change = ChangeOfHands::of(page);
+        match (change, change.standing()) {
+            (ChangeOfHands::Deleted { id, until_then, .. }, _) if holder(page, path) == Some(id) => {
+                write(state, slot, until_then.and(floor).into());
             }
+            (_, Ok(standing)) if standing.and(floor) != standing => write(state, slot, standing.and(floor).into()),
+            (_, Err(_)) if self.newcomers.len() < MAX_NEWCOMERS => self.newcomers.push(path.clone()),
             _ => {}
         }
     }
@@ -103,12 +106,12 @@ impl Witness {
     /// Gives the mark at `slot` its era, or leaves it to the shard if the address is unused. Returns whether it must be looked at again.
     pub(super) fn review(&mut self, state: &mut State, slot: Slot) -> bool {
         let (page, path) = (state.records(slot), &state.pages[slot].path);
-        let Some(change) = page.read(CHANGE_OF_HANDS) else { return false };
+        let Some(change) = page.read::<ChangeOfHands>(CHANGE_OF_HANDS) else { return false };
         let is_used = holder(page, path).is_some();
-        let era = match change {
-            ChangeOfHands::Before(_) if is_used => return false,
-            ChangeOfHands::Before(era) => era,
-            ChangeOfHands::At(clock) => {
+        let era = match change.standing() {
+            Ok(_) if is_used => return false,
+            Ok(standing) => standing.since,
+            Err(clock) => {
                 self.is_wanted |= self.era_after(self.latest, path, clock).is_none();
                 let Some(era) = self.era_after(if is_used { self.latest } else { self.ripe }, path, clock) else {
                     return true;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Record, Records};
 use crate::addressee::{Era, Journey, Postmark};
-use crate::layout::{EARLIER_FORWARDINGS, EXISTS, JOURNEY, Key, identity_of, join};
+use crate::layout::{CHANGE_OF_HANDS, EARLIER_FORWARDINGS, EXISTS, JOURNEY, Key, identity_of, join};
 use crate::message::End;
 
 /// The code of the rejection that carries a [`Redirect`]. It passes only between engines.
@@ -123,9 +123,50 @@ pub enum ChangeOfHands {
     At(u64),
     /// Before this era began.
     Before(Era),
+    /// The same, but its context has come after a restore.
+    AfterRestore(Standing),
+    /// Like [`Self::At`], by the deletion of the context with this `id`. If a restore brings that back, no other has had the address.
+    Deleted { clock: u64, id: u64, until_then: Standing },
 }
 
 impl Record<'_> for ChangeOfHands {}
+
+/// From which eras on an address is known to have stood for one context only.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub since: Era,
+    /// A follow-up from a backup must also be no older than this.
+    pub for_restored: Era,
+}
+
+impl Standing {
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        Self { since: self.since.max(other.since), for_restored: self.for_restored.max(other.for_restored) }
+    }
+}
+
+impl From<Standing> for ChangeOfHands {
+    fn from(standing: Standing) -> Self {
+        if standing.for_restored > standing.since { Self::AfterRestore(standing) } else { Self::Before(standing.since) }
+    }
+}
+
+impl ChangeOfHands {
+    /// That of the address with this page. One without a mark has never changed hands.
+    pub fn of(page: Records<'_>) -> Self {
+        page.read(CHANGE_OF_HANDS).unwrap_or(Self::Before(Era::default()))
+    }
+
+    /// An error has the clock of a change that has not been witnessed yet.
+    pub fn standing(self) -> Result<Standing, u64> {
+        match self {
+            Self::Before(since) => Ok(Standing { since, for_restored: since }),
+            Self::AfterRestore(standing) => Ok(standing),
+            Self::At(clock) | Self::Deleted { clock, .. } => Err(clock),
+        }
+    }
+}
 
 /// Which of its incarnations a path knows. The ends of those from `oldest` up to `current` are kept, a cell for each.
 #[derive(Default, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{START_MS, Value as Json, json};
 use loom_engine::{DeadLetter, Remedy, Standalone};
-use loom_layout::addressee::Postmark;
+use loom_layout::addressee::{Era, Postmark, Unbound};
 use loom_layout::layout::CellKind;
 use loom_layout::records::{Pending, Record};
 use loom_protocol::backup::{self, Extent, Import, Part, Restore};
@@ -550,6 +550,67 @@ fn a_request_for_a_deletion_that_has_lost_its_way_is_kept() {
     assert_eq!(inn.letter().event, "loom.retire");
     inn.retry(&["/room:c/room:x"]).unwrap();
     assert!(inn.back_up("/").parts.iter().all(|part| !part.exists || !part.context.as_str().ends_with("room:k")));
+}
+
+/// Has the backup's follow-ups be unbound, as if they had been sent just before it while their receivers' shards were silent.
+fn unbind(backup: &mut Backup) {
+    for part in &mut backup.parts {
+        let (mut rest, mut cells) = (&part.cells[..], Vec::new());
+        while !rest.is_empty() {
+            let ((key, value, is_last), later) = postcard::take_from_bytes::<(&[u8], &[u8], bool)>(rest).unwrap();
+            let mut value = value.to_vec();
+            if CellKind::of(key) == CellKind::FollowUp {
+                let mut pending = Pending::from_cell(&value).unwrap();
+                let sent = Unbound { era: Era(backup.stamp.clock), ..Unbound::default() };
+                pending.ties.addressee = loom_engine::Addressee::Unbound(Box::new(sent));
+                value = pending.to_cell().to_vec();
+            }
+            cells.extend(postcard::to_stdvec(&(key, &value[..], is_last)).unwrap());
+            rest = later;
+        }
+        part.cells = cells.into();
+    }
+}
+
+#[test]
+fn an_unbound_follow_up_from_a_backup_reaches_only_a_context_of_that_backup() {
+    for is_deleted in [false, true] {
+        let mut inn = with_coin_under_way();
+        let sender = inn.back_up("/").parts.into_iter().find(|part| part.context.as_str() == A).unwrap();
+        if is_deleted {
+            inn.delete(BX);
+        }
+        let mut backup = inn.back_up("/");
+        *backup.parts.iter_mut().find(|part| part.context.as_str() == A).unwrap() = sender;
+        unbind(&mut backup);
+        let mut heir = Inn::empty::<World>(inn.unix_ms + 1000);
+        heir.import(backup::IMPORT, &backup);
+        heir.wake(&backup, Some(A));
+        if is_deleted {
+            heir.create(BX);
+        }
+        heir.call("/", backup::WAKE, [A]);
+        assert_eq!(heir.coins(BX), u64::from(!is_deleted));
+    }
+}
+
+#[test]
+fn an_address_to_which_a_restore_brings_its_context_back_has_not_changed_hands() {
+    for has_had_another in [false, true] {
+        let mut old = Inn::empty::<earlier::World>(START_MS).with_rooms();
+        old.create(BX);
+        old.call(B, "pay", json!({"to": BX}));
+        let mut backup = old.back_up(B);
+        unbind(&mut backup);
+        let mut inn = old.successor(Some(B));
+        inn.call("/", backup::WAKE, [B]);
+        if has_had_another {
+            inn.delete(BX);
+            inn.create(BX);
+        }
+        inn.bring_back(&backup);
+        assert_eq!(inn.coins(BX), u64::from(!has_had_another));
+    }
 }
 
 /// The world as it comes back from a backup of an earlier release.

@@ -62,10 +62,12 @@ impl Receiver {
             let departure = if page.get(EXISTS).is_some() { None } else { latest_departure(page) };
             departure.map_or(Self::Here, Self::Moved)
         };
-        let unless_in_doubt = |era| if is_unchanged_since(page, era) { whoever() } else { Self::Unknown };
+        let is_restored = matches!(addressee, Addressee::RestoredUnbound(_));
+        let unless_in_doubt = |era| if is_unchanged_since(page, era, is_restored) { whoever() } else { Self::Unknown };
         let sought = match (addressee, addressee.postmark()) {
             (Addressee::Context(journey), _) => *journey,
             (Addressee::Unbound(sent), _) => return unless_in_doubt(sent.era),
+            (&Addressee::RestoredUnbound(era), _) => return unless_in_doubt(era),
             (&Addressee::First { incarnation, era }, _) => match stay_with_number(page, incarnation) {
                 Some(Stay::Present) => return Self::Here,
                 Some(Stay::Ended(id)) => Journey { id, leg: 0 },
