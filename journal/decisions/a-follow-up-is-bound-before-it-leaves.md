@@ -48,6 +48,13 @@ An era is safe however late it is, since an old one only proves less. The one su
 ## What it costs
 The game sends no follow-up to an address, so none of its replies is held. It was not timed.
 
+| an event of the inn that sends one follow-up, in the simulator | typical | slowest 1% |
+| --- | --- | --- |
+| to its own shard, where nothing is held | 5.7 ms | 11.6 ms |
+| to another shard | 8.0 ms | 20.0 ms |
+
+Each row is of 200 events on seven nodes. Before, both sorts took one commit. The earlier release itself was not timed.
+
 - An event that sends to another shard, and those behind it on its shard, are answered when that shard has committed and answered. The follow-up is logged twice, and leaves one commit later. A participant that has sent one keeps its locks for a commit longer.
 - When a shard falls silent, each shard that sends there holds its replies once, for 100 ms or six commits.
 - A hold also runs out if a third shard's event is replacing the receiver and needs the sender's shard, or if two shards each replace the other's receiver. The follow-up is then rejected. That takes a true race.
