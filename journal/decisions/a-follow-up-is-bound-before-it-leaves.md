@@ -39,6 +39,7 @@ An era is safe however late it is, since an old one only proves less. The one su
 ## What was found while building
 - Only a lock that brings *another* context makes a question wait. A change of owner leaves the address standing for the same one, and that is the common case.
 - If that lock is of an event which the asker coordinates and has not decided earlier, the question does not wait, since that event's resolution is held.
+- Nor may it wait for one that the asker has decided earlier: [such holds formed a chain](../bugs/b59f42ed-bond-1-a-chain-of-holds.md).
 - An event that changes an address's hands and sends to it is answered from its own intents, by places. No list of changes has to travel.
 - A resolution that carries ids leaves one commit after the answers. Without that, a deposed leader could bind after its successor had shown the event.
 - A shard that counted as silent for only a second would hold replies for a tenth of a long outage. So it stays silent until it answers a probe in time.

@@ -270,6 +270,11 @@ impl Place {
         Self(SmallVec::from_slice(&[number as u32]))
     }
 
+    /// One that comes after every step of an event.
+    pub fn last() -> Self {
+        Self(SmallVec::from_slice(&[u32::MAX]))
+    }
+
     /// Goes to the start of the section `within`.
     #[inline(always)]
     pub fn reset(&mut self, within: Option<&Self>) {

@@ -23,6 +23,7 @@ use crate::job::Jobs;
 use crate::message::binding::{Binding, Finding, Inquiry, Tag, Tenant};
 use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef};
 use crate::parts::Parts;
+use crate::txn::Coordinator;
 
 /// A question is repeated so often within its time, in case it was lost.
 const TRIES: u32 = 3;
@@ -56,6 +57,9 @@ struct Sending {
     to: Path,
     place: Place,
     status: Status,
+    /// The attempt that this shard has decided earlier, and that is giving the address to another context. Its resolution may be
+    /// held for other questions. So the address is asked about the end of that event, and does not have to wait for it.
+    behind: Option<AttemptId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +77,9 @@ impl Question {
     fn new(core: &Core, sendings: impl Iterator<Item = (Path, Place)>) -> Self {
         let (now, patience) = (core.present(), core.commit_latency.attempt_timeout(0));
         Self {
-            sendings: sendings.map(|(to, place)| Sending { to, place, status: Status::Unasked }).collect(),
+            sendings: sendings
+                .map(|(to, place)| Sending { to, place, status: Status::Unasked, behind: None })
+                .collect(),
             cells: Vec::new(),
             own: None,
             delays_resolutions: false,
@@ -105,19 +111,24 @@ impl Question {
         }
     }
 
-    fn ask(&mut self, core: &mut Core, silence: &mut Silence, clock: u64) {
-        let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
+    fn ask(&mut self, core: &mut Core, coordinator: &Coordinator, silence: &mut Silence, clock: u64) {
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
         for (number, sending) in self.sendings.iter_mut().enumerate().filter(|(_, it)| it.status == Status::Unasked) {
             let shard = core.likely_owner(&sending.to);
             if silence.spares(core, shard) {
                 sending.status = Status::Found(Tenant::Unknown);
             } else {
                 sending.status = Status::Asked(shard);
-                by_shard.entry(shard).or_default().push((number, sending.to.clone(), sending.place.clone()));
+                let place = if sending.behind.is_some() { Place::last() } else { sending.place.clone() };
+                by_shard.entry((shard, sending.behind)).or_default().push((number, sending.to.clone(), place));
             }
         }
-        for (shard, sendings) in by_shard {
-            let inquiry = Inquiry { tag: Tag { term: core.term, clock }, own: self.own_at(shard), sendings };
+        for ((shard, behind), sendings) in by_shard {
+            let own = match behind {
+                Some(attempt) => coordinator.unconfirmed_at(attempt, shard).map(|intents| (attempt, intents.to_vec())),
+                None => self.own_at(shard),
+            };
+            let inquiry = Inquiry { tag: Tag { term: core.term, clock }, own, sendings };
             send(core, shard, Binding::Inquiry(inquiry));
         }
     }
@@ -172,7 +183,7 @@ impl Parts {
     pub(crate) fn ask_for_event(&mut self, clock: u64) {
         let Binder { questions, silence } = &mut self.binder;
         let Some(question) = questions.get_mut(&clock) else { return };
-        question.ask(&mut self.core, silence, clock);
+        question.ask(&mut self.core, &self.coordinator, silence, clock);
         if question.is_answered() {
             self.end_question(clock);
         }
@@ -201,21 +212,24 @@ impl Parts {
             (question.own_at(self.core.shard), question.sendings.iter().map(|it| (&it.to, &it.place)));
         let findings = tenants::look_up(&mut self.core, &self.participant, own.as_ref(), sendings);
         for (sending, finding) in question.sendings.iter_mut().zip(findings) {
-            sending.status = self.status_after(jobs, clock, &finding);
+            self.take_finding(jobs, clock, sending, &finding);
         }
     }
 
-    fn status_after(&self, jobs: &Jobs, clock: u64, finding: &Finding) -> Status {
+    fn take_finding(&self, jobs: &Jobs, clock: u64, sending: &mut Sending, finding: &Finding) {
         // The resolution of such an attempt is held, so to wait for it would be in vain.
         let comes_later = |attempt| {
             jobs.coordinator_of(attempt).is_some()
                 || self.coordinator.stamp_of(attempt).is_some_and(|it| it.clock > clock)
         };
-        match *finding {
+        if let Finding::Unless(attempt, _) = *finding {
+            sending.behind = self.coordinator.stamp_of(attempt).filter(|it| it.clock < clock).map(|_| attempt);
+        }
+        sending.status = match *finding {
             Finding::Is(tenant) => Status::Found(tenant),
             Finding::Unless(attempt, tenant) if comes_later(attempt) => Status::Found(tenant),
             Finding::Unless(..) | Finding::Later | Finding::NotOwner(_) => Status::Unasked,
-        }
+        };
     }
 
     pub(crate) fn handle_binding(&mut self, jobs: &Jobs, from: ShardId, message: Binding) {
@@ -252,7 +266,7 @@ impl Parts {
             let Some(sending) = question.sendings.get_mut(number).filter(|it| it.status == Status::Asked(from)) else {
                 continue;
             };
-            sending.status = self.status_after(jobs, tag.clock, &finding);
+            self.take_finding(jobs, tag.clock, sending, &finding);
             if let Finding::NotOwner(hint) = finding {
                 self.core.routes.borrow_mut().correct(from, &sending.to, hint);
             }

@@ -176,6 +176,11 @@ impl Coordinator {
         self.decisions.get(&attempt).map(|decision| decision.commitment.stamp)
     }
 
+    /// The intents that the attempt's decision applies at `shard`, until that has confirmed it.
+    pub(crate) fn unconfirmed_at(&self, attempt: AttemptId, shard: ShardId) -> Option<&[IntentId]> {
+        self.decisions.get(&attempt)?.commitment.unconfirmed.get(&shard).map(Vec::as_slice)
+    }
+
     /// A participant has committed its resolution. Returns whether it was the last, so that the decision is forgotten.
     pub(crate) fn handle_resolved(&mut self, core: &mut Core, from: ShardId, attempt: AttemptId) -> bool {
         // A repeated confirmation, or one from a shard that was no participant, finds no decision.

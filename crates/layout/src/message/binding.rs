@@ -32,7 +32,8 @@ pub struct Tag {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inquiry {
     pub tag: Tag,
-    /// The sending event's own intents at the receiving shard, which it has just decided to apply.
+    /// The sending event's own intents at the receiving shard, which it has just decided to apply. Or those of an event that
+    /// the asker has decided earlier, at whose [end](Place::last) the sendings are then placed.
     pub own: Option<(AttemptId, Vec<IntentId>)>,
     /// The number of each sending, its address, and its place in its event.
     pub sendings: Vec<(usize, Path, Place)>,

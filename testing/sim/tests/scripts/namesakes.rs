@@ -196,6 +196,21 @@ fn such_a_letter_reaches_a_lodger_who_is_known_to_have_come_before_it() -> Verdi
 }
 
 #[test]
+fn a_letter_reaches_a_lodger_whose_shard_has_yet_to_hear_of_the_senders_decision_to_bring_it() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    inn.place(&path("/chamber:0"), 6)?;
+    post_alone(&mut inn, 10, 1)?;
+    inn.run_for(ms(1000))?;
+    inn.cluster.hold(|packet| (packet.from, packet.to) == (6, 1) && carries!(packet, BetweenShards::Resolve(_)));
+    turn(&mut inn, 20, 1, 2)?;
+    post_alone(&mut inn, 11, 20)?;
+    inn.release_all();
+    inn.finish()?;
+    assert_eq!([letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?].map(|[got, _]| got), [[10], [11]]);
+    Ok(())
+}
+
+#[test]
 fn a_silent_shard_holds_up_only_the_first_reply_and_is_asked_again_once_it_answers() -> Verdict {
     let mut inn = stage_in(&Shape::of(7))?;
     assert!(post_alone(&mut inn, 10, 1)? < ms(30));
