@@ -11,3 +11,4 @@
 **The fix.** If the event that brings the other context was decided earlier by the asker, the asker asks again with that event's intents, and places the sending at its end. No question then waits for a resolution that its own shard holds. It costs such a sending one more round trip. No message has changed its form.
 
 **The tests.** `a_letter_reaches_a_lodger_whose_shard_has_yet_to_hear_of_the_senders_decision_to_bring_it` in the simulator, and `pipelined_letters_to_replaced_rooms_are_rejected`.
+The second was seen to fail before the fix, and the first has been run only with it.

@@ -9,7 +9,7 @@ No follow-up reached a namesake, was lost or ran twice. Three ways led to a reje
 [bond-1](../bugs/b59f42ed-bond-1-a-chain-of-holds.md), [bond-2](../bugs/b59f42ed-bond-2-a-mailing-to-cold-contexts.md) and [bond-3](../bugs/b59f42ed-bond-3-many-newcomers-stay-in-doubt.md).
 
 ## The records
-With seed 9101, the profiles `namesakes`, `churn`, `crashes`, `moving`, `brief`, `jitter` and `cuts` had 145,744 events judged, and broke no promise. Their lanes were starved, so no wait was judged.
+With seed 9101, the profiles `namesakes`, `churn`, `crashes`, `moving`, `brief`, `jitter` and `cuts` had 145,744 events judged, and broke no promise. Their lanes were starved, so no wait was judged. After the fix of bond-1, `churn` and `namesakes` with seed 9103 had 32,455 more, and broke none.
 
 ## The tests that the redesign changed
 | test | as strict as before? |
