@@ -1,5 +1,7 @@
 //! The parts of an engine that the executor works through. Each has private state, and knows only of those above it.
 
+mod binding;
+
 use std::sync::Arc;
 
 use loom_units::Moment;

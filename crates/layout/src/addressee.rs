@@ -8,8 +8,6 @@ use loom_units::{ShardId, stable_hash};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::message::binding::Tenant;
-
 /// A follow-up that another shard has dated so little after a deletion may have been sent before it.
 pub const DOUBT_MS: u64 = 100;
 /// While most clocks are right, no node dates anything further ahead.
@@ -54,6 +52,17 @@ pub struct Unbound {
     pub place: Place,
     /// This had begun before the sending.
     pub era: Era,
+}
+
+/// Whom an address stands for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tenant {
+    /// The context with this id. It is there, or is the last to have gone from there to another owner.
+    Context(u64),
+    /// The next context to come, whose incarnation will have this number unless the path has no count.
+    Next(u64),
+    /// It can't be told.
+    Unknown,
 }
 
 /// A number that the root shard has given out. A higher one was given out later. Part of the stored format.

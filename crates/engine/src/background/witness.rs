@@ -11,7 +11,7 @@ use crate::addressee::{Era, Eras};
 use crate::core::Core;
 use crate::message::BetweenShards;
 use crate::message::binding::{Binding, Tag};
-use crate::records::{ChangeOfHands, Record, Records, Standing};
+use crate::records::{ChangeOfHands, Record, Standing};
 use crate::state::layout::CHANGE_OF_HANDS;
 use crate::state::{Slot, State};
 
@@ -45,11 +45,6 @@ pub(crate) struct Witness {
     is_answered: bool,
     /// At the root shard: the batch in which the present era has begun.
     begun_in: u64,
-}
-
-/// Whether the address has stood for no other context than its present [holder], if any, since `era` began.
-pub(in crate::background) fn is_unchanged_since(page: Records<'_>, era: Era, is_restored: bool) -> bool {
-    ChangeOfHands::of(page).standing().is_ok_and(|it| it.since <= era && (!is_restored || it.for_restored <= era))
 }
 
 fn write(state: &mut State, slot: Slot, change: ChangeOfHands) {

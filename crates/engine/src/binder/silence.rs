@@ -13,7 +13,7 @@ use crate::message::binding::{Binding, Inquiry, Tag};
 const KEPT_FOR: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Silence(BTreeMap<ShardId, Silent>);
+pub(crate) struct Silence(BTreeMap<ShardId, Silent>);
 
 struct Silent {
     wanted_at: Moment,
@@ -22,26 +22,26 @@ struct Silent {
 }
 
 impl Silence {
-    pub(super) fn insert(&mut self, now: Moment, shard: ShardId) {
+    pub(crate) fn insert(&mut self, now: Moment, shard: ShardId) {
         self.0.insert(shard, Silent { wanted_at: now, probe: None });
     }
 
-    pub(super) fn remove(&mut self, shard: ShardId) {
+    pub(crate) fn remove(&mut self, shard: ShardId) {
         self.0.remove(&shard);
     }
 
     /// Whether a question for this shard is to be left unasked.
-    pub(super) fn spares(&mut self, core: &Core, shard: ShardId) -> bool {
+    pub(crate) fn spares(&mut self, core: &Core, shard: ShardId) -> bool {
         self.0.get_mut(&shard).map(|silent| silent.wanted_at = core.now.moment).is_some() || core.silent.contains(shard)
     }
 
-    pub(super) fn note_answer(&mut self, from: ShardId, tag: Tag) {
+    pub(crate) fn note_answer(&mut self, from: ShardId, tag: Tag) {
         if self.0.get(&from).is_some_and(|silent| silent.probe.is_some_and(|(asked, _)| asked == tag)) {
             self.remove(from);
         }
     }
 
-    pub(super) fn tick(&mut self, core: &mut Core) {
+    pub(crate) fn tick(&mut self, core: &mut Core) {
         let now = core.now.moment;
         self.0.retain(|_, silent| now - silent.wanted_at < KEPT_FOR);
         for (&shard, silent) in self.0.iter_mut().filter(|(_, it)| it.probe.is_none_or(|(_, until)| now >= until)) {

@@ -18,7 +18,7 @@ use crate::txn::Participant;
 const PAGES_READ_AT_ONCE: u64 = 256;
 
 /// Looks at the addresses of one event's sendings. The write set has that event's own writes to this shard, and `own` its intents.
-pub(super) fn look_up<'a>(
+pub(crate) fn look_up<'a>(
     core: &mut Core,
     participant: &Participant,
     own: Option<&(AttemptId, Vec<IntentId>)>,

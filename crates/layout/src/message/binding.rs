@@ -5,6 +5,7 @@ use loom_units::Term;
 use serde::{Deserialize, Serialize};
 
 use super::{AttemptId, IntentId};
+pub use crate::addressee::Tenant;
 use crate::addressee::{Era, Place};
 use crate::routes::Route;
 
@@ -37,17 +38,6 @@ pub struct Inquiry {
     pub own: Option<(AttemptId, Vec<IntentId>)>,
     /// The number of each sending, its address, and its place in its event.
     pub sendings: Vec<(usize, Path, Place)>,
-}
-
-/// Whom an address stands for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Tenant {
-    /// The context with this id. It is there, or is the last to have gone from there to another owner.
-    Context(u64),
-    /// The next context to come, whose incarnation will have this number unless the path has no count.
-    Next(u64),
-    /// It can't be told.
-    Unknown,
 }
 
 /// What a shard has found out about one address.

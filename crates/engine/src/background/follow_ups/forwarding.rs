@@ -17,10 +17,9 @@ use loom_pages::Write;
 use loom_protocol::backup::Extent;
 use loom_protocol::{Path, Rejection};
 
-use crate::addressee::{Addressee, Journey};
+use crate::addressee::{Addressee, Era, Journey};
 use crate::background::outputs::incarnations::{Stay, deletions, may_be_forgotten, stay_with_number};
-use crate::background::witness::is_unchanged_since;
-use crate::records::{Forwarding, Record, Records, Redirect, Stored, Succession, earlier_key};
+use crate::records::{ChangeOfHands, Forwarding, Record, Records, Redirect, Stored, Succession, earlier_key};
 use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, Key};
 use crate::state::{Slot, State};
 
@@ -101,6 +100,11 @@ fn has_unrecorded_succession(page: Records<'_>, path: &Path) -> bool {
     let living = Journey::of_resident(page, path).into_iter().chain(departed).map(|journey| journey.id);
     let newcomers = BTreeSet::from_iter(succession::newcomers(page));
     BTreeSet::from_iter(living.chain(deletions(page))).difference(&newcomers).nth(1).is_some()
+}
+
+/// Whether the address has stood for no other context than its present holder, if any, since `era` began.
+fn is_unchanged_since(page: Records<'_>, era: Era, is_restored: bool) -> bool {
+    ChangeOfHands::of(page).standing().is_ok_and(|it| it.since <= era && (!is_restored || it.for_restored <= era))
 }
 
 fn latest_departure(page: Records<'_>) -> Option<Redirect> {
