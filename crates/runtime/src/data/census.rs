@@ -8,13 +8,14 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use loom_engine::{Gap, Outline, PassedOver};
+use loom_engine::{Gap, Outline, PassedOver, Scope};
 use loom_protocol::message_pack::{Token, Tokens};
 use loom_protocol::schema::{Member, Type};
 use loom_protocol::values::write_map_header;
+use loom_protocol::{CallError, Encoding, Payload};
 
 use super::{Exact, Types, Walk};
-use crate::encoding::{Notes, decode_noting, rewrite};
+use crate::encoding::{Notes, decode_arguments, decode_noting, rewrite};
 
 /// More options and newtypes than the decoder takes within one another.
 const MAX_REFERENCES: u8 = 128;
@@ -47,7 +48,7 @@ pub(crate) fn read_telling_if_rounded<T: Exact>(bytes: &[u8]) -> Result<(Reading
 
 /// Reads a value without the members that a `T` lacks. `deny_unknown_fields` is for clients: another build may add or retire one.
 #[cold]
-pub(crate) fn decode_known<T: Exact>(bytes: &[u8]) -> Option<(T, Notes)> {
+fn decode_known<T: Exact>(bytes: &[u8]) -> Option<(T, Notes)> {
     let described = Described::of::<T>();
     let Census { unknown, shortened, .. } = described.census(bytes);
     // A key of a map is no member, though the map is described as a struct.
@@ -69,6 +70,15 @@ pub(crate) fn decode_known<T: Exact>(bytes: &[u8]) -> Option<(T, Notes)> {
     }
     let (value, notes) = decode_noting(&known).ok()?;
     Some((value, Notes { has_read_untyped: true, ..notes }))
+}
+
+/// An `#[args]` struct. Only a client is held to its `deny_unknown_fields`, since another build may have had a further argument.
+#[inline(never)]
+pub fn decode_whole_arguments<T: Exact>(scope: &Scope, args: &Payload) -> Result<T, CallError> {
+    decode_arguments(args).or_else(|error| {
+        let is_from_a_build = args.encoding == Encoding::Binary && !scope.is_clients_call();
+        is_from_a_build.then(|| decode_known(&args.bytes)).flatten().map(|(value, _)| value).ok_or(error)
+    })
 }
 
 /// What this build knows of an encoded `T`: that, decoded and encoded again. None if it is no `T`.
