@@ -1,6 +1,6 @@
 # toll-1: after a change of prefix, one subject has its retry records in two places
 
-2027-01-10 · retries · open
+2027-01-10 · retries · current
 
 **Who found it.** A model that read the fix of [lead-3](b59f42ed-lead-3-a-retry-meets-a-higher-revision.md), and had written none of it. That fix brought it in: b59f42ed passes.
 
@@ -11,4 +11,6 @@ The other token is the same issuer's for an audience that the old entry lacked, 
 
 **A fix for its kind.** The place of a caller's records must depend only on its subject and role, and not on its token. Derive the former subjects from the prefix's history, for the cluster's own tokens too. Nothing was built.
 
-**Checks.** `former_prefix_and_a_later_audience` and `former_prefix_and_a_token_of_the_cluster` are expected to fail.
+**Checks.** `former_prefix_and_a_later_audience` and `former_prefix_and_a_token_of_the_cluster` failed with that fix.
+
+**The fix.** The change that brought it in was undone.

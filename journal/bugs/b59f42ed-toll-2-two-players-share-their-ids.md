@@ -1,6 +1,6 @@
 # toll-2: two players share their ids once a prefix has gone to another issuer
 
-2027-01-10 · retries · open
+2027-01-10 · retries · current
 
 **Who found it.** The author of the fix of [lead-3](b59f42ed-lead-3-a-retry-meets-a-higher-revision.md) named it as a cost, and `docs/configuration.md` warns of it. Another model showed it on a real node. That fix brought it in: b59f42ed passes.
 
@@ -11,4 +11,6 @@ The second player gets the first one's result, and her own call is not applied, 
 
 **A fix for its kind.** Refuse an entry whose prefix overlaps one that the log has for another issuer, as `check_prefixes` does among the present entries. Nothing was built.
 
-**Check.** `former_prefix_goes_to_another_issuer` is expected to fail.
+**Check.** `former_prefix_goes_to_another_issuer` failed with that fix.
+
+**The fix.** The change that brought it in was undone.

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use crate::folder::{ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
 use crate::issuers::{self, Issuer, TokenRules};
 use crate::key_source::KeySource;
-use crate::known_issuers::{KnownIssuers, from_log, parse, to_log};
+use crate::known_issuers::{KnownIssuers, from_log};
 use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES, Proof};
 
 /// Checks tokens against the cluster's secret and the keys of the studio's login services.
@@ -40,10 +40,6 @@ pub struct TokenChecker {
     to_log: Mutex<Vec<String>>,
     /// Those that the root shard has logged and that stand, oldest first.
     of_cluster: RwLock<Vec<Issuer>>,
-    /// All that it has logged, with those that have been replaced.
-    history: RwLock<Vec<Issuer>>,
-    /// Those of a backup that have been replaced. They are logged too, since its retry records may be under their subjects.
-    inherited: Mutex<Vec<String>>,
     trusted: RwLock<Arc<Trusted>>,
     /// Counts the changes of the issuers and of their keys.
     changes: Arc<AtomicU64>,
@@ -64,19 +60,9 @@ impl TokenChecker {
 
     pub(crate) fn load_with_cache(folder: &Path, rules: &TokenRules, cache: Option<PathBuf>) -> anyhow::Result<Self> {
         let known = cache.as_deref().map(KnownIssuers::load).transpose()?.unwrap_or_default().into();
-        let (to_log, of_cluster, history, inherited, trusted, changes) = Default::default();
-        let checker = Self {
-            folder: folder.into(),
-            rules: rules.clone(),
-            cache,
-            known,
-            to_log,
-            of_cluster,
-            history,
-            inherited,
-            trusted,
-            changes,
-        };
+        let (to_log, of_cluster, trusted, changes) = Default::default();
+        let checker =
+            Self { folder: folder.into(), rules: rules.clone(), cache, known, to_log, of_cluster, trusted, changes };
         checker.read_issuers()?;
         checker.trusted.read().issuers.iter().try_for_each(|(_, source)| source.read_file())?;
         // Beside `issuers.toml` the file is most likely left over. Without that, all players would be turned away.
@@ -157,21 +143,17 @@ impl TokenChecker {
 
     /// The issuers that the cluster must log before their tokens are [agreed](Grant::check_agreed).
     pub fn issuers_to_log(&self) -> Vec<String> {
-        let own = self.to_log.lock().clone();
-        [own, self.inherited.lock().clone()].concat()
+        self.to_log.lock().clone()
     }
 
     /// Takes in all that the cluster has logged of [those](Self::issuers_to_log), from any node and oldest first.
     pub fn follow_cluster(&self, logged: &[String]) {
-        // No token is agreed before its earlier subjects are known.
-        *self.history.write() = parse(logged);
         *self.of_cluster.write() = from_log(logged);
     }
 
     /// The cluster's issuers and this node's, for a backup. It may write to the disk.
     pub fn known_issuers(&self) -> anyhow::Result<Vec<String>> {
-        let known = self.known_with_clusters()?;
-        Ok([known.to_log(), to_log(&known.replaced_among(&self.history.read()))].concat())
+        Ok(self.known_with_clusters()?.to_log())
     }
 
     /// Fails if a backup's callers, whose issuers [these](Self::known_issuers) were, would be others here. It may write to the disk.
@@ -183,11 +165,9 @@ impl TokenChecker {
     pub fn inherit(&self, earlier: &[String]) -> anyhow::Result<bool> {
         let mut known = self.known_with_clusters()?;
         known.inherit(&from_log(earlier))?;
-        let (standing, replaced) = (known.to_log(), known.replaced_among(&parse(earlier)));
-        let is_logged = from_log(&standing).iter().all(|issuer| self.of_cluster.read().contains(issuer))
-            && replaced.iter().all(|issuer| self.history.read().contains(issuer));
-        *self.to_log.lock() = standing;
-        *self.inherited.lock() = to_log(&replaced);
+        let to_log = known.to_log();
+        let is_logged = from_log(&to_log).iter().all(|issuer| self.of_cluster.read().contains(issuer));
+        *self.to_log.lock() = to_log;
         Ok(is_logged)
     }
 
@@ -206,22 +186,6 @@ impl TokenChecker {
             Some(first) if first.revision >= issuer.revision => Some(BadToken::Contradicted),
             _ => Some(BadToken::IssuerAwaited),
         }
-    }
-
-    /// The subjects that the cluster's issuers have given a token, oldest first, if there have been several. The log only grows, so
-    /// the first is the same at every node and at every time.
-    fn subjects_of(&self, issuer: &Issuer, token: &Contents) -> Option<Vec<String>> {
-        let history = self.history.read();
-        let accepting = history.iter().filter(|it| issuer.is_outside() && it.accepts(token));
-        let latest = accepting.clone().map(|it| it.revision).max()?;
-        let mut subjects = Vec::new();
-        for earlier in accepting.filter(|it| it.revision < latest || it.prefix == issuer.prefix) {
-            let subject = [&earlier.prefix[..], &token.sub].concat();
-            if !subjects.contains(&subject) {
-                subjects.push(subject);
-            }
-        }
-        Some(subjects).filter(|all| all.len() > 1)
     }
 
     /// Ends a grant whose token would be refused now. That costs nothing unless an issuer or a key has changed.
@@ -252,12 +216,7 @@ impl TokenChecker {
                 match key.open::<Contents>(token) {
                     Ok(contents) if issuer.accepts(&contents) => {
                         let dissent = self.dissent(issuer, &contents);
-                        let subjects = self.subjects_of(issuer, &contents);
-                        let mut grant =
-                            issuer.grant(contents, trusted.issuers.iter().map(|(other, _)| other), unix_ms)?;
-                        if let Some(subjects) = subjects {
-                            grant.caller = grant.caller.with_retry_subjects(&subjects);
-                        }
+                        let grant = issuer.grant(contents, trusted.issuers.iter().map(|(other, _)| other), unix_ms)?;
                         return Ok(Grant { proof: Some(Proof { token: token.into(), changes }), dissent, ..grant });
                     }
                     // Services with many tenants sign for all of them with one key.

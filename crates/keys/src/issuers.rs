@@ -45,7 +45,7 @@ pub(crate) struct Issuer {
     /// Empty for none.
     audiences: Vec<String>,
     audience_claim: Option<String>,
-    pub(crate) prefix: String,
+    prefix: String,
     /// For a token that claims none. The cluster's own tokens must claim one.
     role: Option<Role>,
     max_role: Role,

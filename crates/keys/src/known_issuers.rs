@@ -35,8 +35,8 @@ impl KnownIssuers {
     pub(crate) fn check(&self, new: &Issuer) -> anyhow::Result<()> {
         check(&self.issuers, new).map_err(|change| {
             anyhow!(
-                "{change}. If that is meant, give the entry a higher `revision` at every node. \
-                 If the cluster has never had the earlier entry, \
+                "{change}. If that is meant, first stop those callers for good or for a retry window. \
+                 Then give the entry a higher `revision` at every node. If the cluster has never had the earlier entry, \
                  deleting {FILE} from this node's data directory before a restart will do"
             )
         })
@@ -66,17 +66,10 @@ impl KnownIssuers {
         self.issuers.iter().try_for_each(|own| check(earlier, own))
     }
 
-    /// Those of the `logged` issuers that these have replaced.
-    pub(crate) fn replaced_among(&self, logged: &[Issuer]) -> Vec<Issuer> {
-        let is_replaced = |old: &&Issuer| {
-            self.issuers.iter().any(|new| new.revision > old.revision && check_change(old, new).is_err())
-        };
-        logged.iter().filter(is_replaced).cloned().collect()
-    }
-
     /// In the form that the root shard logs.
     pub(crate) fn to_log(&self) -> Vec<String> {
-        to_log(&self.issuers)
+        let terms = self.issuers.iter().filter_map(Issuer::terms);
+        terms.map(|it| serde_json::to_string(&it).expect("an issuer is JSON")).collect()
     }
 
     fn replace(&mut self, issuers: Vec<Issuer>) -> anyhow::Result<()> {
@@ -90,17 +83,7 @@ impl KnownIssuers {
 
 /// Those that stand of what [`KnownIssuers::to_log`] has given.
 pub(crate) fn from_log(logged: &[String]) -> Vec<Issuer> {
-    standing(&parse(logged))
-}
-
-pub(crate) fn parse(logged: &[String]) -> Vec<Issuer> {
-    logged.iter().map_while(|json| serde_json::from_str(json).ok()).collect()
-}
-
-/// The form in which the root shard logs these.
-pub(crate) fn to_log(issuers: &[Issuer]) -> Vec<String> {
-    let terms = issuers.iter().filter_map(Issuer::terms);
-    terms.map(|it| serde_json::to_string(&it).expect("an issuer is JSON")).collect()
+    standing(&Vec::from_iter(logged.iter().map_while(|json| serde_json::from_str(json).ok())))
 }
 
 fn check(earlier: &[Issuer], new: &Issuer) -> anyhow::Result<()> {

@@ -249,38 +249,6 @@ fn a_restart_changes_no_subject_or_role_until_the_operator_confirms_it() {
 }
 
 #[test]
-fn retry_records_stay_under_a_tokens_first_subject_and_a_restored_cluster_looks_there() {
-    let key = Signer::new("k");
-    let token = key.sign(json!({"iss": "two", "tier": "gold"}));
-    let node = |prefix: &str, revision: u32, log: &mut Vec<String>| {
-        let (folder, more) = (Folder::new(), format!("jwks = 'two.json'\nclaims = ['tier']\nrevision = {revision}"));
-        let keys = folder.write("two.json", key.set()).write("issuers.toml", entry("two", prefix, &more)).load();
-        log.extend(keys.tokens().issuers_to_log());
-        keys.tokens().follow_cluster(log);
-        (keys, folder)
-    };
-    let subjects = |keys: &Keyring| {
-        let caller = caller(keys, &token).unwrap();
-        assert_eq!(caller.claim("tier"), "gold");
-        let later = caller.later_retry_subjects().into_iter().flatten();
-        Vec::from_iter([&caller.subject[..], caller.retry_subject()].into_iter().chain(later)).join(" ")
-    };
-    let mut log = Vec::new();
-    assert_eq!(subjects(&node("a:", 0, &mut log).0), "a:ada a:ada");
-    assert_eq!(subjects(&node("b:", 1, &mut log).0), "b:ada a:ada b:ada");
-    let (last, _folder) = node("c:", 2, &mut log);
-    assert_eq!(subjects(&last), "c:ada a:ada b:ada c:ada");
-
-    let (backup, mut log) = (last.tokens().known_issuers().unwrap(), Vec::new());
-    let (heir, _folder) = node("c:", 2, &mut log);
-    assert!(!heir.tokens().inherit(&backup).unwrap());
-    log.extend(heir.tokens().issuers_to_log());
-    heir.tokens().follow_cluster(&log);
-    assert!(heir.tokens().inherit(&backup).unwrap());
-    assert_eq!(subjects(&heir), "c:ada c:ada a:ada b:ada");
-}
-
-#[test]
 fn a_mistake_in_the_issuers_is_named() {
     let (folder, file) = (Folder::new(), "jwks = 'set.json'");
     folder.write("set.json", Signer::new("k").set());

@@ -52,28 +52,14 @@ pub enum Role {
 /// let claims = Claims::from_iter([("tier".to_owned(), "gold".into())]);
 /// assert_eq!(Caller { claims, ..Caller::new("ada", Role::Player) }.claim("tier"), "gold");
 /// ```
-// It is a JSON object's text, behind one thin pointer, since every call copies it and few read it. Before that come the caller's
-// retry subjects, if it has any, each between two `SUBJECT_MARK`s.
+// It is a JSON object's text, behind one thin pointer, since every call copies it and few read it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claims(Option<Arc<String>>);
-
-/// Neither a subject nor JSON has it.
-const SUBJECT_MARK: char = '\0';
 
 impl Claims {
     /// How many bytes they add to each call.
     pub fn bytes(&self) -> usize {
         self.0.as_ref().map_or(0, |text| text.len())
-    }
-
-    fn json(&self) -> Option<&str> {
-        self.0.as_ref()?.rsplit(SUBJECT_MARK).next()
-    }
-
-    #[inline]
-    fn retry_subjects(&self) -> Option<&str> {
-        let text = self.0.as_ref()?.strip_prefix(SUBJECT_MARK)?;
-        Some(text.rsplit_once(SUBJECT_MARK)?.0)
     }
 }
 
@@ -93,31 +79,8 @@ impl Caller {
 
     /// One of the token's claims. It is `Null` if the token lacks it, or the operator has not chosen it.
     pub fn claim(&self, name: &str) -> Value {
-        let claims = self.claims.json().and_then(|text| serde_json::from_str::<Map<_, _>>(text).ok());
+        let claims = self.claims.0.as_ref().and_then(|text| serde_json::from_str::<Map<_, _>>(text).ok());
         claims.and_then(|mut claims| claims.remove(name)).unwrap_or_default()
-    }
-
-    /// The same caller, whose token has had these subjects, oldest first, since its issuer's prefix has changed.
-    #[doc(hidden)]
-    pub fn with_retry_subjects(self, subjects: &[String]) -> Self {
-        let parts =
-            [""].into_iter().chain(subjects.iter().map(String::as_str)).chain([self.claims.json().unwrap_or("{}")]);
-        let text = Vec::from_iter(parts).join(&SUBJECT_MARK.to_string());
-        Self { claims: Claims(Some(text.into())), ..self }
-    }
-
-    /// The subject under which its retry records are kept. It is the first that its token has had, so no change moves them.
-    #[doc(hidden)]
-    #[inline]
-    pub fn retry_subject(&self) -> &str {
-        self.claims.retry_subjects().and_then(|all| all.split(SUBJECT_MARK).next()).unwrap_or(&self.subject)
-    }
-
-    /// Its token's later subjects, if it has had several. Another cluster or an earlier release may have kept records under those.
-    #[doc(hidden)]
-    #[inline]
-    pub fn later_retry_subjects(&self) -> Option<impl Iterator<Item = &str>> {
-        self.claims.retry_subjects().map(|all| all.split(SUBJECT_MARK).skip(1))
     }
 
     /// Whether both have one subject and role. Claims may change from one token to the next.

@@ -146,8 +146,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     let mut known = retry_records::look_up_call(&mut core.state, slot, call, Position::default(), seeker);
     if let Ok(Known::Nothing(_)) = &known
         && let Some(found) =
-            retry_records::look_up_in_other_roles(&mut core.state, slot, (call, &job.facts.caller), former_value)
-                .transpose()
+            retry_records::look_up_in_other_roles(&mut core.state, slot, call, former_value).transpose()
     {
         known = found;
     }

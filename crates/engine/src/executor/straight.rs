@@ -77,7 +77,7 @@ impl Executor {
         };
         Clause::NoRecord.require(id.vacancy.is_some())?;
         let former_value = &|| crate::CallDigest::former_value(&call.to, &call.event, &call.args);
-        let in_other_roles = retry_records::look_up_in_other_roles(state, home, (id, caller), former_value);
+        let in_other_roles = retry_records::look_up_in_other_roles(state, home, id, former_value);
         Clause::NoOtherRole.require(matches!(in_other_roles, Ok(None)))?;
         if let Some((after, vacancy)) = request.after.as_ref().zip(id.vacancy.as_ref()) {
             Clause::InOrder.require(checks::has_followed(state, &self.jobs, (id, vacancy), after, home))?;

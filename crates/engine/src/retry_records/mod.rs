@@ -13,7 +13,7 @@ mod tests;
 use std::num::NonZeroU64;
 
 use loom_pages::{Pen, Position, Series, SeriesItem, Survey};
-use loom_protocol::{Call, Caller, Encoding, Outcome, Payload, Role, Stamp};
+use loom_protocol::{Call, Encoding, Outcome, Payload, Role, Stamp};
 use smallvec::SmallVec;
 
 pub(crate) use self::digest::{ArgumentsDigest, KnownKeys, MAX_STRINGS, StringPlaces};
@@ -25,7 +25,7 @@ pub(crate) use self::reclaim::{Effort, Reclaimer, acknowledged_bytes};
 use crate::expiry::Floor;
 use crate::state::layout::{self, CLIENT, Key};
 pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
-use crate::state::record_key::{head_of, in_role, is_record, of_subject, spilled_key};
+use crate::state::record_key::{head_of, in_role, is_record, spilled_key};
 use crate::state::{Damaged, RecordPlace, Slot, State, charge};
 
 /// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
@@ -301,55 +301,30 @@ pub(crate) fn look_up_call(
     }
 }
 
-/// What the client's namesakes know of a call that has no record of its own: those in its subject's other roles, and those under
-/// the [later subjects](Caller::later_retry_subjects) of its caller.
+/// What the client's namesakes in its subject's other roles know of a call that has no record of its own.
 ///
 /// Each role has its own ids and floors. But a call that has another's id, `at` and digest is that one's retry, with a new token.
 #[inline(always)]
 pub(crate) fn look_up_in_other_roles(
     state: &mut State,
     home: Slot,
-    (call, caller): (&CallId, &Caller),
+    call: &CallId,
     former_value: &dyn Fn() -> u64,
 ) -> Result<Option<Known>, Damaged> {
-    let may_have_any = ROLES.iter().any(|&role| role != call.role && state.accounts.may_have_any(role))
-        || caller.later_retry_subjects().is_some();
+    let may_have_any = ROLES.iter().any(|&role| role != call.role && state.accounts.may_have_any(role));
     match call.digest {
         Some(digest) if may_have_any => {
             let seeker = Seeker { call: Repeat { digest, at: call.at }, ignores_form: &|| true, former_value };
-            search_namesakes(state, home, (call, caller), seeker)
+            search_other_roles(state, home, call, seeker)
         }
         _ => Ok(None),
     }
 }
 
 #[inline(never)]
-fn search_namesakes(
-    state: &mut State,
-    home: Slot,
-    (call, caller): (&CallId, &Caller),
-    seeker: Seeker<'_>,
-) -> Result<Option<Known>, Damaged> {
-    if let known @ Some(_) = search_other_roles(state, home, &call.client, call, seeker)? {
-        return Ok(known);
-    }
-    for subject in caller.later_retry_subjects().into_iter().flatten() {
-        let client = of_subject(&call.client, subject, call.role);
-        let known = match look_up(state, home, &client, call.seq, Some(Seeker { ignores_form: &|| false, ..seeker }))? {
-            Known::Nothing(_) => search_other_roles(state, home, &client, call, seeker)?,
-            known => Some(known),
-        };
-        if known.is_some() {
-            return Ok(known);
-        }
-    }
-    Ok(None)
-}
-
 fn search_other_roles(
     state: &mut State,
     home: Slot,
-    client: &[u8],
     call: &CallId,
     seeker: Seeker<'_>,
 ) -> Result<Option<Known>, Damaged> {
@@ -358,7 +333,7 @@ fn search_other_roles(
         if role == own || !state.accounts.may_have_any(role) {
             continue;
         }
-        let client = in_role(client, role);
+        let client = in_role(&call.client, role);
         let Some(head) = head(state, home, &client)? else { continue };
         let (mut record, has_spilled) = (head.items().find(|item| item.number == call.seq), head.flags & SPILLED != 0);
         if record.is_none() && has_spilled {

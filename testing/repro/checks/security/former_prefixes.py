@@ -5,7 +5,6 @@ import hmac
 import json
 import time
 
-import marks
 from lab import CommandedCluster, base64url, check, now_ms, outcome, poll, require
 from support.recorded_faults import FLAGS
 
@@ -58,7 +57,6 @@ def addition():
 
 
 @check
-@marks.open_bug("toll-1")
 def former_prefix_and_a_later_audience(control):
     """P28. An issuer gets the prefix `new:` and a second audience. After that, `new:ada` calls with a token for one
     audience, and retries with one for the other. The call must be applied once. In the control the prefix has always
@@ -73,7 +71,6 @@ def former_prefix_and_a_later_audience(control):
 
 
 @check
-@marks.open_bug("toll-1")
 def former_prefix_and_a_token_of_the_cluster(control):
     """P28. The same, but the retry has a token for `new:ada` that is signed with the cluster's own secret."""
     with Revised("new:" if control else "old:") as cluster:
@@ -86,7 +83,6 @@ def former_prefix_and_a_token_of_the_cluster(control):
 
 
 @check
-@marks.open_bug("toll-2")
 def former_prefix_goes_to_another_issuer(control):
     """P33. An issuer moves from the prefix `old:` to `new:`, and another gets `old:`. Then `new:ada` and `old:ada`
     each make a call, with the same `client` and `seq`. An id belongs to its subject, so both must be applied. In the

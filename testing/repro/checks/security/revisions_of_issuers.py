@@ -48,6 +48,7 @@ def addition():
 
 
 @check
+@marks.open_bug("lead-3")
 def retry_meets_a_higher_revision(control):
     """K222, P28. Ada's call is applied. The operator gives her issuer another prefix and a higher `revision`, and she
     retries with the same token. Whatever she is told, the call must have been applied once. In the control only the

@@ -265,21 +265,3 @@ fn each_clause_is_missed_if_it_is_left_out() {
     let wrong = Vec::from_iter(verdicts.filter(|&(_, with, without)| (with, without) != (Some(true), Some(false))));
     assert!(wrong.is_empty(), "whether the promise holds with each clause, and without it: {wrong:?}");
 }
-
-#[test]
-fn a_call_is_applied_once_whichever_of_its_tokens_subjects_sends_it() {
-    let (first, second) = (Caller::new("old:ada", Role::Player), Caller::new("new:ada", Role::Player));
-    let with_both = second.clone().with_retry_subjects(&["old:ada".into(), "new:ada".into()]);
-    let as_server = Caller { role: Role::Server, ..with_both.clone() };
-    let mut trial = Trial::new();
-    let mut is_retry = |one: &Caller, other: &Caller| {
-        let request = trial.request("write", 3);
-        let [first, again] = [one, other].map(|it| trial.outcome(Request { caller: it.clone(), ..request.clone() }));
-        first == again
-    };
-    // Nodes take the change at different times, so either may come first.
-    assert!(is_retry(&first, &with_both) && is_retry(&with_both, &first));
-    // An earlier release kept records under the second.
-    assert!(is_retry(&second, &with_both) && is_retry(&second, &as_server));
-    assert!(!is_retry(&first, &second));
-}
