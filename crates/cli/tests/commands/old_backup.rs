@@ -111,6 +111,18 @@ pub(crate) fn one_of_format_10_is_restored_with_its_bans_and_marked_work() {
     check_treasury(treasury::Written::Format10, "format-10/treasury.backup");
 }
 
+pub(crate) fn one_of_format_11_is_restored_with_all_that_it_held() {
+    check_archive("format-11/archive.backup");
+}
+
+pub(crate) fn a_series_of_format_11_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    check_tavern("format-11");
+}
+
+pub(crate) fn one_of_format_11_is_restored_with_its_bans_and_marked_work() {
+    check_treasury(treasury::Written::Format11, "format-11/treasury.backup");
+}
+
 fn check_treasury(written: treasury::Written, file: &str) {
     let (_cluster, shell) = start("treasury");
     shell.says(&format!("restore {}", old_file(file)), "Restored");

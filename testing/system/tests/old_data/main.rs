@@ -290,6 +290,26 @@ fn the_bans_rules_and_marked_work_of_format_10_are_kept() {
     assert_treasury_is_kept(treasury::Written::Format10, unpack_forked("format-10/treasury.tar.gz", 5));
 }
 
+#[test]
+fn a_lone_node_of_format_11_opens_with_all_that_it_held() {
+    assert_archive_opens(&unpack_forked("format-11/one-node.tar.gz", 1), 1);
+}
+
+#[test]
+fn five_nodes_of_format_11_open_with_all_that_they_held() {
+    assert_archive_opens(&unpack_forked("format-11/five-nodes.tar.gz", 5), 5);
+}
+
+#[test]
+fn the_visits_feed_tables_and_travelling_mail_of_format_11_go_on() {
+    assert_tavern_goes_on(&unpack_forked("format-11/tavern.tar.gz", 5));
+}
+
+#[test]
+fn the_bans_rules_and_marked_work_of_format_11_are_kept() {
+    assert_treasury_is_kept(treasury::Written::Format11, unpack_forked("format-11/treasury.tar.gz", 5));
+}
+
 fn assert_treasury_is_kept(written: treasury::Written, folder: TempDir) {
     let mut cluster = LocalCluster::start_unfounded(options(&folder, 5, "treasury")).unwrap();
     for _ in 0..2 {

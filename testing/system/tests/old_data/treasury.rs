@@ -12,6 +12,7 @@ type Settles<'a> = &'a dyn Fn(Value, &dyn Fn() -> Value);
 pub(crate) enum Written {
     Format9b,
     Format10,
+    Format11,
 }
 
 /// `call` gives the result of an event. `list` gives the rows of an operator's listing.
@@ -50,7 +51,9 @@ pub(crate) fn assert_all_is_there(
     let is_right = |marks: &Value| match written {
         // Their marks don't say whose sending was undone.
         Written::Format9b => marks[0] == marks[1],
-        Written::Format10 => marks[1] == false && marks[2] == marks[3].to_string().contains("undone"),
+        Written::Format10 | Written::Format11 => {
+            marks[1] == false && marks[2] == marks[3].to_string().contains("undone")
+        }
     };
     assert!(marks.as_array().unwrap().iter().all(is_right), "{marks}");
 
@@ -66,6 +69,7 @@ pub(crate) fn assert_all_is_there(
     let ends: [u64; 2] = match written {
         Written::Format9b => [2_599_689_743_462, 2_599_689_835_801],
         Written::Format10 => [2_599_689_746_181, 2_599_689_839_737],
+        Written::Format11 => [2_599_689_749_228, 2_599_689_842_106],
     };
     let bans = json!([
         ["banned-checkpointed", null],
