@@ -109,6 +109,8 @@ pub(crate) struct SharedTables {
     editions: Editions,
     pub(crate) partial: Option<Edition>,
     pub(crate) now: Moment,
+    /// The process may be paused within a turn, and read calls afterwards. So the turn's time proves nothing.
+    pub(crate) stopwatch: Option<fn() -> Moment>,
     /// From then on, a later revision may have taken effect without this shard.
     pub(crate) confirmed_until: Moment,
     /// A job then reads only once the root has answered a question from after the job's start. So it does at floor zero, where the
@@ -199,7 +201,7 @@ impl SharedTables {
     }
 
     pub(crate) fn is_confirmed(&self) -> bool {
-        self.now < self.confirmed_until
+        self.now < self.confirmed_until && self.stopwatch.is_none_or(|present| present() < self.confirmed_until)
     }
 
     /// Has a revision take effect here. If the shard lacks it but has a later one, that one does. Returns whether the floor rose.
