@@ -195,6 +195,9 @@ impl SharedTables {
             held = Revision::assemble(Manifest::new(None, self.told_version), &self.editions);
         } else if self.is_confirmed() {
             return held;
+        } else if job == JobId(0) {
+            // A straight call has no number yet, and is later than every job that has been told.
+            return None;
         }
         self.latest_asker = self.latest_asker.max(Some(job));
         held.filter(|_| Some(job) <= self.latest_told)
