@@ -20,6 +20,7 @@ Only the last was built. The others lost by reckoning.
 
 ## Why it is right
 Replaying the tail over any state that its own writes have made gives the same page. That was already relied on. So a manifest may list deltas of the tail without covering more, and every reader, snapshot and backup takes it as it is.
+That was wrong for [a part of an image that clears cells](../bugs/b59f42ed-seed-906-half-of-a-cleared-page.md), so such an image stays in one instalment.
 The next leader drops a write only if the newest images of that page have its effect. That needs no knowledge of who wrote them, or when. A test holds it against 50,000 random runs.
 
 A manifest is interim if it covers an earlier term than its own, and its instalments are the segments of terms after that. So no field was added. Only a manifest that covers nothing, and so has no members, is new.

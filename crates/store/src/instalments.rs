@@ -2,7 +2,7 @@
 //!
 //! Each of its segments is listed by an interim manifest as soon as it is closed. That covers no more of the log than the last
 //! manifest did, so the tail is replayed over those segments. It is right as long as they hold only what writes of the tail have
-//! made: any part of that will do. The next leader images the tail again, and leaves out what they have.
+//! made. Any part of an image will do, unless that clears cells. The next leader images the tail again, and leaves out what they have.
 
 use std::cmp::Ordering;
 

@@ -335,9 +335,11 @@ impl Rewriter {
         squash(run, &mut delta)?;
         let Some(rest) = left_to_image(reader, carried, (key, is_settled), delta)? else { return Ok(()) };
         let (is_erased, is_new) = (writes(&rest).next() == Some(Ok(Write::ERASE)), !segments.may_hold(key));
+        let clears = writes(&rest).any(|write| matches!(write, Ok(Write::Clear(_))));
         let (kind, image) = if is_erased || is_new { (Kind::Whole, fold(&[&rest])?) } else { (Kind::Delta, rest) };
-        if tail.state(place) == PageState::Lent {
-            // It has cells that the tail has not written, so a part of it would lose the others.
+        if clears && !is_new || tail.state(place) == PageState::Lent {
+            // A part of it would lose the other cells. The replay may lack those, since a standby's tail can have lent pages, and can
+            // begin before the entry that the last manifest covers.
             self.builder.add_indivisible(key, kind, is_settled, &image);
         } else if !image.is_empty() || !is_new {
             self.builder.add_marked(key, kind, is_settled, &image);

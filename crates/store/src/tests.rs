@@ -9,7 +9,7 @@ use std::time::Duration;
 use loom_pages::{Batch, Series, SeriesItem, Write, fold};
 use loom_units::{LogIndex, Random, ShardId, Term};
 
-use super::{Notes, Older, Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Tail, count_garbage};
+use super::{Instalments, Notes, Older, Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Tail, count_garbage};
 use crate::renewal::Renewal;
 use crate::{DiskError, Fullness, LogEntry, Reader, SegmentId};
 
@@ -359,5 +359,44 @@ fn large_pages_outlast_any_writes_with_any_room() {
             let fullness = [Fullness::Ample, Fullness::Full][random.below(2) as usize];
             shard.checkpoint(Spare { copying, whole_pages, largest_item, fullness, ..CRAMPED });
         }
+    }
+}
+
+/// A standby's tail may begin before the entry that the last manifest covers, and only what follows that is replayed.
+#[test]
+fn no_instalment_has_a_clearing_without_the_cells_that_were_written_after_it() {
+    for clearing in [Write::ERASE, Write::Clear(b"k")] {
+        let mut shard = Shard::new();
+        let fill = |shard: &mut Shard| {
+            for page in ["/a:1/", "/a:2/"] {
+                shard.write(page, Write::Put(b"before", b"it"));
+                shard.write(page, clearing);
+                (0..40).for_each(|cell| shard.write(page, Write::Put(&[b'k', cell], &[cell; 50])));
+            }
+        };
+        fill(&mut shard);
+        shard.checkpoint(ALL_AMPLE);
+        fill(&mut shard);
+
+        let mut tail = Tail::default();
+        tail.add_logged(shard.batch.take()).unwrap();
+        let instalments = Some(Instalments { carried: 0, first_bytes: 256 });
+        let older =
+            Older { segments: Segments::new(shard.segments.clone()), garbage: Vec::new(), notes: None, instalments };
+        let (mut rewriter, _) = Rewriter::plan(&shard.files, tail.into(), older, shard.ids.clone(), SIZES, ALL_AMPLE);
+        rewriter.advance(&shard.files, usize::MAX);
+
+        let mut manifests = 0;
+        for built in rewriter.built().iter() {
+            shard.files.bytes.entry(built.part.segment).or_default().extend_from_slice(&built.part.data);
+            let Some(listed) = &built.instalments else { continue };
+            let listed = listed.iter().map(|&file| Arc::new(Segment::load(&shard.files, ShardId(1), file).unwrap()));
+            let pages = Segments::new(shard.segments.iter().cloned().chain(listed)).read_all(&shard.files).unwrap();
+            for (key, expected) in &shard.expected {
+                assert!(fold(&[&pages[key]]).as_ref() == Ok(expected), "{} has lost cells", key.escape_ascii());
+            }
+            manifests += 1;
+        }
+        assert!(manifests > 0);
     }
 }
