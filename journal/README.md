@@ -205,6 +205,12 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A silent shard's calls are held, and a new link repeats few](decisions/holding-a-silent-shards-calls.md)
 - [What a lane sends unasked is rationed](decisions/rations-for-what-is-sent-unasked.md)
 - [The loops that were left after the search had its ration](decisions/the-loops-after-the-search.md)
+- [A follow-up is bound before it leaves](decisions/a-follow-up-is-bound-before-it-leaves.md)
+- [A gate in three stages](decisions/a-gate-in-three-stages.md)
+- [A checkpoint that terms keep cutting short is made in instalments](decisions/checkpoints-in-instalments.md)
+- [Clients search behind an address](decisions/clients-search-behind-an-address.md)
+- [Only the owner's word confirms a copy](decisions/only-the-owner-confirms-a-copy.md)
+- [What the deploy check lets in](decisions/what-the-deploy-check-lets-in.md)
 
 ## Bugs
 
@@ -852,6 +858,106 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [raft-9, a fourth time: images and moves crowd calls out of a full tail](bugs/raft-9-images-and-moves-crowd-calls-out.md)
 - [A visit that a wrong clock had dated lapsed late](bugs/e482a883-a-visit-dated-by-a-wrong-clock.md)
 
+### Found in b59f42ed and its fixes
+- [K47: a log in JSON kept some of a player's control characters](bugs/6e0c0c2c-K47-controls-in-a-json-log.md)
+- [Disks that fill amid a checkpoint stop the root shard too](bugs/b59f42ed-H110-disks-that-fill-amid-a-checkpoint.md)
+- [K206: a rescue did not say how old its disks are](bugs/b59f42ed-K206-the-age-of-a-rescued-disk.md)
+- [K217, K218 and K219: wall clocks chose between two contexts of one address](bugs/b59f42ed-K217-K219-clocks-chose-the-receiver.md)
+- [K220: a restore on slow clocks ran tasks again](bugs/b59f42ed-K220-a-restore-on-slow-clocks.md)
+- [K223: a retry across the upgrade from 0.1.0 could be applied twice if its `home` had been rewritten](bugs/b59f42ed-K223-a-home-that-was-rewritten.md)
+- [K313: after a long outage, a client stayed at its cut-off node for up to 12 s](bugs/b59f42ed-K313-a-stay-of-twelve-seconds.md)
+- [A follow-up by name had no end](bugs/b59f42ed-a-follow-up-by-name-without-an-end.md)
+- [access-1: small calls under the id of a large open call stalled a lane](bugs/b59f42ed-access-1-small-calls-under-an-open-id.md)
+- [access-2: the digest of a call with keys within keys took a shard 0.8 s](bugs/b59f42ed-access-2-keys-within-keys.md)
+- [access-4: a withdrawn key acted through a request whose body came late](bugs/b59f42ed-access-4-a-late-body.md)
+- [author-1: An `#[on_leave]` method in another module never ran](bugs/b59f42ed-author-1-leave-in-a-further-block.md)
+- [author-10: One seat whose function panicked failed `emit_to_group` for every group](bugs/b59f42ed-author-10-panicking-seat-fails-emits.md)
+- [author-11: A refusal lacked the fields of some numbers and texts that it quoted](bugs/b59f42ed-author-11-refusal-lacks-quoted-fields.md)
+- [author-12: a timer that Loom itself rejected was gone](bugs/b59f42ed-author-12-a-timer-that-loom-rejects.md)
+- [author-2: `#[visible(to = FUNCTION)]` on `Children` showed them to every viewer](bugs/b59f42ed-author-2-function-on-children-ignored.md)
+- [author-3: a unique context was lost to its name under an owner without a field for it](bugs/b59f42ed-author-3-an-owner-without-a-field.md)
+- [author-4: `cx.create_unique` changed an owner before its upgrade](bugs/b59f42ed-author-4-an-owner-changed-before-its-upgrade.md)
+- [author-5: Of two `guard` options, the first was dropped](bugs/b59f42ed-author-5-first-guard-dropped.md)
+- [author-6: `Presence::of` did not give a name's visits oldest first](bugs/b59f42ed-author-6-visits-not-oldest-first.md)
+- [author-7: A read-only method wrote if a timer, its owner or its own context called it](bugs/b59f42ed-author-7-read-only-method-writes.md)
+- [author-8: A sandbox's typed call did not run at its home](bugs/b59f42ed-author-8-sandbox-drops-the-home.md)
+- [author-9: A sandbox gave a player the outputs of a context to which he may not subscribe](bugs/b59f42ed-author-9-sandbox-outputs-without-subscribing.md)
+- [bond-1: follow-ups were rejected when many clients each replaced a context and sent to it](bugs/b59f42ed-bond-1-a-chain-of-holds.md)
+- [bond-2: a mailing to many contexts that were not in memory is partly rejected](bugs/b59f42ed-bond-2-a-mailing-to-cold-contexts.md)
+- [bond-3: when many addresses change hands at once, most stay in doubt for minutes](bugs/b59f42ed-bond-3-many-newcomers-stay-in-doubt.md)
+- [client-1: behind a load balancer, a client stayed at a cut-off node for good](bugs/b59f42ed-client-1-a-balancer-leads-to-a-cut-off-node.md)
+- [client-2: with one host name for all nodes, a client dialled only its cut-off node](bugs/b59f42ed-client-2-one-name-for-all-nodes.md)
+- [client-4: TypeScript's `-0` was no integer in a value of any form](bugs/b59f42ed-client-4-a-zero-with-a-sign.md)
+- [copies-1: a follow-up by name asks the directory only once](bugs/b59f42ed-copies-1-a-name-is-asked-once.md)
+- [dashboard-1: an open dialog went on saying that a node may be stopped](bugs/b59f42ed-dashboard-1-a-verdict-that-stayed.md)
+- [engine-1: a reused id got another call's result if they differed in where a `null` stood](bugs/b59f42ed-engine-1-a-null-in-another-map.md)
+- [engine-2: an id that was reused at another home got `expired` while the first call was open](bugs/b59f42ed-engine-2-an-open-id-at-another-home.md)
+- [engine-4: a retry with a large float got `expired` in the other encoding](bugs/b59f42ed-engine-4-a-large-float-in-the-other-encoding.md)
+- [field-10: `--disk-mib` is ignored on a file system that reports no size](bugs/b59f42ed-field-10-a-budget-without-a-size.md)
+- [heir-1: checkpoints that are cut short stop a shard for good](bugs/b59f42ed-heir-1-checkpoints-that-are-cut-short.md)
+- [heir-2: a failover waits for the heir's step of warming up](bugs/b59f42ed-heir-2-a-failover-waits-for-warming.md)
+- [heir-3: on slow disks each new leader deposes itself while it opens its engine](bugs/b59f42ed-heir-3-cold-leaders-depose-themselves.md)
+- [heir-4: short terms let the tail grow without a bound](bugs/b59f42ed-heir-4-short-terms-let-the-tail-grow.md)
+- [heir-5: a busy shard's snapshot starts over for as long as the writes go on](bugs/b59f42ed-heir-5-writes-outrun-every-snapshot.md)
+- [lead-1: a follow-up by name reached a later namesake](bugs/b59f42ed-lead-1-a-letter-by-name-and-a-namesake.md)
+- [lead-2, K247: the command of an earlier release left the issuers out of a backup](bugs/b59f42ed-lead-2-an-old-command-takes-a-backup.md)
+- [lead-3: a higher `revision` of an issuer had a retry applied twice (K222)](bugs/b59f42ed-lead-3-a-retry-meets-a-higher-revision.md)
+- [lead-5, K227: a node that was killed as it joined opened a torn fork](bugs/b59f42ed-lead-5-half-joined-node-opens-a-fork.md)
+- [lead-7, K228: a torn fork that kept players out still called the outside](bugs/b59f42ed-lead-7-a-closed-fork-calls-the-outside.md)
+- [lead-9: C# sent a `1.0` that it had read back as `1`](bugs/b59f42ed-lead-9-a-whole-float-in-csharp.md)
+- [ledger-1: a follow-up paid a namesake after its sender's clock was set right](bugs/b59f42ed-ledger-1-a-clock-that-was-set-right.md)
+- [ledger-2: living contexts were nobody after an outage of the directory](bugs/b59f42ed-ledger-2-nobody-after-an-outage.md)
+- [ledger-3: a shard that came back committed events on a replaced table](bugs/b59f42ed-ledger-3-a-replaced-table-after-an-outage.md)
+- [ledger-4 and ledger-5: messages between shards that carried no clock](bugs/b59f42ed-ledger-4-and-5-messages-without-a-clock.md)
+- [mark-1: A member that was left out took the next build's default](bugs/b59f42ed-mark-1-an-omitted-member-takes-a-new-default.md)
+- [mark-10: A unit struct became `None` in an `Option`](bugs/b59f42ed-mark-10-a-unit-becomes-none.md)
+- [mark-11: A variant with a doc comment could not be added to a map's keys](bugs/b59f42ed-mark-11-a-doc-comment-on-a-key.md)
+- [mark-2: A name in `retired` also retired all else of that name](bugs/b59f42ed-mark-2-one-retired-name-for-two-things.md)
+- [mark-3: Retiring a member in one place retired it in others](bugs/b59f42ed-mark-3-a-member-retired-in-other-places.md)
+- [mark-4: A struct with `deny_unknown_fields` was unreadable once it had retired a member](bugs/b59f42ed-mark-4-a-strict-struct-cannot-retire.md)
+- [mark-5: Adding a member to such a struct failed calls during the rollout](bugs/b59f42ed-mark-5-a-strict-struct-cannot-gain.md)
+- [mark-6: A field that was in `retired` was not held to its conversion](bugs/b59f42ed-mark-6-a-retired-field-is-not-converted.md)
+- [mark-7: `#[on_rejected]` could not read an argument that its follow-up had left out](bugs/b59f42ed-mark-7-a-refund-lacks-an-omitted-argument.md)
+- [mark-8: A second `#[on_join]` method never ran](bugs/b59f42ed-mark-8-second-method-for-a-purpose.md)
+- [mark-9: A timer that a player named could be that of her visit](bugs/b59f42ed-mark-9-timer-named-like-a-visits.md)
+- [plug-1: C# bindings drop a map's entry whose key is a new variant](bugs/b59f42ed-plug-1-csharp-drops-a-new-key.md)
+- [plug-2: C# bindings put optional arguments in alphabetical order](bugs/b59f42ed-plug-2-csharp-arguments-change-places.md)
+- [plug-3: the Rust client reads an infinite float as `null`](bugs/b59f42ed-plug-3-rust-reads-infinity-as-null.md)
+- [plug-4: a task is tried long after its deadline](bugs/b59f42ed-plug-4-a-first-try-after-the-deadline.md)
+- [plug-5: A feed's old records did not fit the bindings after a member was written under another name](bugs/b59f42ed-plug-5-new-bindings-and-old-records.md)
+- [plug-6: tasks that only wait make a node start thousands of threads](bugs/b59f42ed-plug-6-threads-of-waiting-tasks.md)
+- [quiet-1: follow-ups to a former address paid a namesake once the forwarding address had expired](bugs/b59f42ed-quiet-1-letters-to-a-former-address.md)
+- [quiet-2: a new context rejected the follow-up of its own creation](bugs/b59f42ed-quiet-2-a-late-arrival.md)
+- [quiet-3: a restore in place delivered follow-ups whose sending it had undone](bugs/b59f42ed-quiet-3-undone-letters-under-way.md)
+- [quiet-4: a restored context got the follow-ups of a later context at its address](bugs/b59f42ed-quiet-4-letters-for-a-later-tenant.md)
+- [quiet-5: a restore in place from a rescue left an undone dead letter unmarked](bugs/b59f42ed-quiet-5-a-rescues-stamp.md)
+- [quiet-6: a follow-up paid a namesake after a deletion, a move and a creation within 100 ms](bugs/b59f42ed-quiet-6-a-quick-move.md)
+- [quiet-7: a `delete_self_if` that was held back vanished](bugs/b59f42ed-quiet-7-a-vanished-self-deletion.md)
+- [quiet-8: a path forgot its ends when its shard's clock leapt](bugs/b59f42ed-quiet-8-a-leap-ages-the-ends.md)
+- [Seed 906: an instalment listed half of a page that had been cleared](bugs/b59f42ed-seed-906-half-of-a-cleared-page.md)
+- [shrink-3: five machines were advised to shrink](bugs/b59f42ed-shrink-3-five-machines-advised-to-shrink.md)
+- [steward-1: A dead letter's retry dropped what a retyped argument lacks](bugs/b59f42ed-steward-1-a-retry-drops-a-retyped-argument.md)
+- [steward-2: A deploy that was turned back disarmed a restore's check of retired arguments](bugs/b59f42ed-steward-2-a-canary-disarms-a-restores-check.md)
+- [The players of a withdrawn issuer can be impersonated](bugs/b59f42ed-steward-3-a-withdrawn-issuers-prefix-is-free.md)
+- [A rescue of a cluster that has ever had 65,537 bans can't be restored](bugs/b59f42ed-steward-4-ended-bans-block-a-rescue.md)
+- [steward-4: bans that had long ended made a rescue that no cluster took](bugs/b59f42ed-steward-4-ended-bans-in-a-rescue.md)
+- [steward-5: a lifted ban came back through two restores](bugs/b59f42ed-steward-5-a-lifted-ban-comes-back.md)
+- [A lifted ban returns after two restores](bugs/b59f42ed-steward-5-a-lifted-ban-returns-after-two-restores.md)
+- [A stop of all nodes undoes `loom spread`](bugs/b59f42ed-steward-6-a-full-stop-undoes-spread.md)
+- [`loom spread` holds only what it has moved](bugs/b59f42ed-steward-7-spread-holds-only-what-it-has-moved.md)
+- [`loom spread` moves contexts that are pinned by their kind](bugs/b59f42ed-steward-8-spread-moves-pinned-contexts.md)
+- [A deleted context's task pays again after a restore in place](bugs/b59f42ed-steward-9-a-restored-orphan-pays-again.md)
+- [steward-9: a restore in place brought back a deleted context's task without a mark](bugs/b59f42ed-steward-9-restored-orphans.md)
+- [stint-1: one slow follower holds back its shard's writes for good](bugs/b59f42ed-stint-1-a-slow-follower-holds-the-writes.md)
+- [studio-1: `cx.named` found nobody after a parcel was attached elsewhere](bugs/b59f42ed-studio-1-nobody-after-a-diverted-parcel.md)
+- [studio-2: A marked method that its own context called was not undone by its error](bugs/b59f42ed-studio-2-own-call-not-undone.md)
+- [toll-1: after a change of prefix, one subject has its retry records in two places](bugs/b59f42ed-toll-1-one-subject-with-two-sets-of-records.md)
+- [toll-2: two players share their ids once a prefix has gone to another issuer](bugs/b59f42ed-toll-2-two-players-share-their-ids.md)
+- [undo-1: after an undone `publish`, an event overwrote a table's latest rows](bugs/b59f42ed-undo-1-an-undone-publish-loses-rows.md)
+- [veil-1: a seat shows a field that is for its target alone](bugs/b59f42ed-veil-1-a-seat-shows-a-targets-field.md)
+- [veil-2: a connection's change of lane stalls its large mirror](bugs/b59f42ed-veil-2-a-change-of-lane-stalls-mirrors.md)
+- [grow-1: reads stall on tiny disks that have just been relieved](bugs/reads-stall-on-tiny-relieved-disks.md)
+
 ## Runs
 
 - [800 nodes on one machine](runs/2027-01-01-eight-hundred-nodes.md): why the first try timed out, and what grew with the cluster.
@@ -896,3 +1002,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What ending the wrong answers cost](runs/2027-01-10-what-ending-the-wrong-answers-cost.md)
 - [A second reading of the rewrites' tests, and of four fixes](runs/2027-01-10-a-second-reading-of-the-rewrites-tests.md): which tests were loosened, and a clock that is set right while packets are late.
 - [The cheaper event against the last release](runs/2027-01-10-the-cheaper-event-against-the-last-release.md): the peak is carried, at 1.36 times less CPU for an event; every mark that was measured is missed.
+- [A second reading of bound follow-ups](runs/2027-01-10-a-second-reading-of-bound-follow-ups.md)
+- [A second reading of checkpoints in instalments](runs/2027-01-10-a-second-reading-of-checkpoints.md)
+- [A second reading of digests, clients and schemas](runs/2027-01-10-a-second-reading-of-digests-clients-and-schemas.md)
+- [A second reading of marks and names](runs/2027-01-10-a-second-reading-of-marks-and-names.md)

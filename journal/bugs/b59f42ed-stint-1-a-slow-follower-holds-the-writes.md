@@ -22,4 +22,6 @@ That counts as one more try, so the writes' share halves, down to a 256th. Only 
 **A fix for its kind.** Hold the writes only while that can end the repair. A follower that has installed a held snapshot, and has then lost ground on the log, is slower than the load: stop holding for it until it has caught up, or replace it.
 It must be told from a fast follower whose log was merely trimmed too soon, or heir-5 comes back.
 
+**Why the fix of heir-5 stays.** Both bugs need small disks and heavy writes. Without that fix one lost disk leaves the shard a replica short for as long as the writes last, which puts data at risk. This one needs a link that is slower than the writes, and costs only time.
+
 **Its check.** `disk_slow_follower_holds_writes`, which is expected to fail.
