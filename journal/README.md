@@ -1006,3 +1006,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A second reading of checkpoints in instalments](runs/2027-01-10-a-second-reading-of-checkpoints.md)
 - [A second reading of digests, clients and schemas](runs/2027-01-10-a-second-reading-of-digests-clients-and-schemas.md)
 - [A second reading of marks and names](runs/2027-01-10-a-second-reading-of-marks-and-names.md)
+- [What testers found after b59f42ed, and what the fixes cost](runs/2027-01-10-finds-and-costs-after-b59f42ed.md)
