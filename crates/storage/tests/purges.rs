@@ -371,7 +371,7 @@ fn check_conversion(is_next_file_reused: bool, record_bytes: u64) {
         let node = machine.start();
         assert_eq!(node.disk.saved_replicas().unwrap()[0].entries, Some(LogIndex(5000)..=LogIndex(5001)));
         assert_eq!(node.disk.read_entries(SHARD, LogIndex(5001)..LogIndex(5002), 1).unwrap(), [entry(5001, 1)]);
-        assert_eq!(fs::read_to_string(machine.path("data/identity")).unwrap(), identity(10));
+        assert_eq!(fs::read_to_string(machine.path("data/identity")).unwrap(), identity(11));
         assert!(!leaked.exists());
     }
 }

@@ -57,9 +57,11 @@ pub(crate) fn assert_all_is_there(
     };
     assert!(marks.as_array().unwrap().iter().all(is_right), "{marks}");
 
+    // Earlier releases did not mark a deleted context's task when a restore undid its start.
+    let is_orphan_marked = matches!(written, Written::Format11);
     let tasks = ROUNDS.into_iter().flat_map(|round| {
         let town = format!("/town:{round}");
-        [json!([town, 1, false, false]), json!([town, 2, true, false]), json!([town, 2, false, true])]
+        [json!([town, 1, false, false]), json!([town, 2, true, is_orphan_marked]), json!([town, 2, false, true])]
     });
     settles(in_order(tasks), &|| rows("tasks", &["/context", "/input", "/orphaned", "/may_be_applied"]));
     for round in ROUNDS {
