@@ -17,3 +17,6 @@
 **What remains.** A sweep or a move still lists contexts on the lane, with a read for each segment. If that takes over 5 s, it still costs the lead.
 
 **Tests.** `a_cold_leader_lists_its_tables_without_a_read`, `a_lane_whose_slow_reads_keep_ending_is_vouched_for_after_each_but_only_for_a_while`, and `disk_cold_leaders_depose_themselves`.
+
+**It is still open.** The check passed five times of five with the dev profile's programs, just after the fix. With CI's optimized programs it failed once under load on 81b308bf, and twice of twice on a quiet machine on cbba5fa2: a call waited over 25 s, and 17 to 21 terms began.
+The seeds were 228031079 and 670744362. Whether the profile or a later change makes the difference has not been traced. The check is `slow`, and has yet to get its mark as an open bug back.
